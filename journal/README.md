@@ -68,6 +68,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
 - [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box
 - [handing-over](handing-over.md), [its runs](handing-over-runs.md): a slow or stopping leader gives way, and a dead one is replaced at once
+- [stewards](stewards.md): trusted boxes with no seat do the work that grows with the network
 - [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
 - [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers

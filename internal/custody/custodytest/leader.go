@@ -6,8 +6,15 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// leaderOf is the first trusted box that is running, follows a log, and is on the larger side of any cut.
-func (n *Network) leaderOf(log *Log) roster.Box {
+// mostStewards is few enough for most tests to have trusted boxes that are not stewards.
+const mostStewards = 3
+
+// Stewards lists the present ones, with the planner first.
+func (n *Network) Stewards() []roster.Box { return n.stewardsOf(n.Log) }
+
+// stewardsOf lists the first trusted boxes that are running, follow a log, and are on the larger
+// side of any cut. With none it has one empty name, as a ledger has before its first election.
+func (n *Network) stewardsOf(log *Log) (stewards []roster.Box) {
 	log.mu.Lock()
 	members := log.members
 	log.mu.Unlock()
@@ -17,10 +24,13 @@ func (n *Network) leaderOf(log *Log) roster.Box {
 		b := n.boxes[m.Box]
 		isRunning := b != nil && b.view.net.Context().Err() == nil && !n.paused[m.Box]
 		if m.Trusted && isRunning && b.view.log == log && n.hearsVotersLocked(m.Box) {
-			return m.Box
+			stewards = append(stewards, m.Box)
 		}
 	}
-	return ""
+	if len(stewards) == 0 {
+		return []roster.Box{""}
+	}
+	return stewards[:min(len(stewards), mostStewards)]
 }
 
 func (n *Network) hearsVoters(box roster.Box) bool {

@@ -121,6 +121,13 @@ type vouchRequest struct {
 // AskToMove has a box, which may be stolen, ask the leader to name another in its place.
 func (n *Network) AskToMove(rec object.Record, from, to roster.Box) error {
 	net := n.Box(from).Net
-	_, err := net.Call(net.Context(), n.leaderOf(n.Log), peer.Message{Kind: peer.KindMove, Body: wire.Encode(fields{1: rec.Version, 2: to})})
+	request := peer.Message{Kind: peer.KindMove, Body: wire.Encode(fields{1: rec.Version, 2: to})}
+	var err error
+	for _, steward := range n.Stewards() {
+		_, err = net.Call(net.Context(), steward, request)
+		if err == nil {
+			break
+		}
+	}
 	return err
 }

@@ -49,7 +49,7 @@ func (v *view) FloorHolders(rec object.Record) []roster.Box {
 	return slices.Concat(present.Holders, v.log.Announcers(rec))
 }
 
-func (v *view) Leader() roster.Box { return v.network.leaderOf(v.log) }
+func (v *view) Stewards() []roster.Box { return v.network.stewardsOf(v.log) }
 
 func (v *view) HasLeader() bool {
 	v.log.mu.Lock()

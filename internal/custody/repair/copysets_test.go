@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-func TestADeadBoxsSmallCopiesAreRemadeByOneEntryAndAFewMessages(t *testing.T) {
+func TestADeadBoxsSmallCopiesAreRemadeByTwoEntriesAndAFewMessages(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(1000, 100)
 		var messages atomic.Int64
@@ -27,7 +27,8 @@ func TestADeadBoxsSmallCopiesAreRemadeByOneEntryAndAFewMessages(t *testing.T) {
 		n.Crash("s3-0")
 		time.Sleep(deadline)
 		expectFloors(n, records, "s3-0")
-		if n.Log.CustodyEntries() != 1 || messages.Load() > 100 {
+		const entries = 2 // its steward records its silence, and the planner its stand-ins
+		if n.Log.CustodyEntries() > entries || messages.Load() > 100 {
 			t.Errorf("that took %d entries and %d messages", n.Log.CustodyEntries(), messages.Load())
 		}
 	})

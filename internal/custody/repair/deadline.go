@@ -10,7 +10,7 @@ import (
 )
 
 // A new holder has a deadline that goes by the catalogue alone, since it may be stolen. A co-holder waits for that before it complains,
-// so an honest repair costs the leader nothing. The leader then times it again, since the co-holder may be stolen too.
+// so an honest repair costs the planner nothing. The planner then times it again, since the co-holder may be stolen too.
 
 // fetchTime is how long the slowest holder that would not give up takes over some bytes.
 func fetchTime(bytes int64) time.Duration {
@@ -57,7 +57,7 @@ func (rp *Repairer) isDrainingFrom(set object.Copyset, box roster.Box) bool {
 	return m.Draining && slices.Contains(set.Former, box) && len(set.Former) < maxStalledFormers
 }
 
-// A holdUp is when the leader first had a complaint of the holders which a copyset was given at some position.
+// A holdUp is when the planner first had a complaint of the holders which a copyset was given at some position.
 type holdUp struct {
 	changedAt object.Version
 	since     time.Time
@@ -65,7 +65,7 @@ type holdUp struct {
 	ousted []roster.Box
 }
 
-// hasHadTimeToFetch is isOverdue since the leader's first complaint. A drain does not wait for the holder's other copysets.
+// hasHadTimeToFetch is isOverdue since the planner's first complaint. A drain does not wait for the holder's other copysets.
 func (rp *Repairer) hasHadTimeToFetch(set object.Copyset, holder, complainant roster.Box) bool {
 	rp.mu.Lock()
 	h := rp.holdUps[set.ID]

@@ -23,10 +23,10 @@ type holding struct {
 	strayedSince time.Time
 	// standingIn is set while this box has been asked to stand in, with no leader to record that.
 	standingIn *standIn
-	// hasGivenUp and hasVacated are for the leader to hear: a holder can't store its copies, or a former holder has none left.
+	// hasGivenUp and hasVacated are for the planner to hear: a holder can't store its copies, or a former holder has none left.
 	hasGivenUp, hasVacated bool
 
-	// complaint is for the leader too, and progress is as of when the holding last got anywhere.
+	// complaint is for the planner too, and progress is as of when the holding last got anywhere.
 	complaint complaint
 	progress  progress
 

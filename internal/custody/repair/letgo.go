@@ -40,7 +40,7 @@ func (rp *Repairer) vacate(ctx context.Context, h *holding, set object.Copyset) 
 	switch {
 	case isNews && len(set.Former) > 0 && slices.ContainsFunc(files, isHere): // a reader that has yet to hear of it would ask this box, and not its successor
 		return errTooSoon
-	case slices.Contains(set.Home, rp.self.Box): // the leader has yet to find that it is back
+	case slices.Contains(set.Home, rp.self.Box): // its steward has yet to find that it is back
 		return errNotVouched
 	case slices.ContainsFunc(set.Holders, rp.isOutOfReach):
 		return errNotVouched

@@ -10,8 +10,9 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// Any box may have something for the leader, and in a large network few are connected to it. If each dialled, its handshakes
-// would grow with the network. So they sign what they have to say, and other boxes carry it.
+// Any box may have something for a steward, and in a large network few are connected to one. If each
+// dialled, its handshakes would grow with the network. So they sign what they have to say, and other
+// boxes carry it.
 // A relay can drop a letter, repeat it or make up its answer. So a repeat changes nothing, and only the ledger shows what came of one.
 
 // A letter is a KindLetter request: a report or a move, signed by its sender.
@@ -23,22 +24,21 @@ type letter struct {
 
 func (l letter) text() []byte { return append([]byte{byte(l.Kind)}, l.Body...) }
 
-// writeToLeader sends a request as it is if a connection to the leader is open, and otherwise in a letter.
-func (rp *Repairer) writeToLeader(ctx context.Context, kind peer.Kind, request any, timeout time.Duration) error {
-	leader := rp.cfg.Ledger.Leader()
-	if leader != rp.self.Box && !rp.cfg.Net.Link(leader).Warm {
+// writeTo sends a request as it is if a connection to the steward is open, and otherwise in a letter.
+func (rp *Repairer) writeTo(ctx context.Context, steward roster.Box, kind peer.Kind, request any, timeout time.Duration) error {
+	if steward != rp.self.Box && !rp.cfg.Net.Link(steward).Warm {
 		l := letter{Kind: kind, Body: wire.Encode(request)}
 		l.Signature = rp.cfg.Ledger.SignLetter(l.text())
 		kind = peer.KindLetter
 		request = l
 	}
-	_, err := call[nothing](ctx, rp, leader, kind, request, timeout)
+	_, err := call[nothing](ctx, rp, steward, kind, request, timeout)
 	return err
 }
 
 func (rp *Repairer) openLetter(ctx context.Context, from roster.Box, l letter) (nothing, error) {
-	if !rp.leads() {
-		return nothing{}, errNotLeading
+	if !rp.isSteward() {
+		return nothing{}, errNotOnDuty
 	}
 	if !rp.cfg.Ledger.IsLetterFrom(from, l.text(), l.Signature) {
 		return nothing{}, object.Refuse(object.Unauthenticated, "%s did not sign this letter", from)

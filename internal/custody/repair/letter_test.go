@@ -60,7 +60,9 @@ func TestARelayCanNeitherPutAnotherNameToALetterNorUseItTwice(t *testing.T) {
 		}
 		n.SetFilter(nil)
 		post := func(as roster.Box) {
-			_, _ = n.Box(as).Net.Call(t.Context(), firstLeader, letter) // the record shows what came of it
+			for _, steward := range n.Stewards() {
+				_, _ = n.Box(as).Net.Call(t.Context(), steward, letter) // the record shows what came of it
+			}
 			time.Sleep(deadline)
 		}
 		post(rec.Holders[1])

@@ -16,7 +16,7 @@ import (
 const (
 	// migrationFillPercent keeps a popular box from being filled with floor copies by moves.
 	migrationFillPercent = 90
-	// The leader takes one box's moves and complaints every requestGap, and lets it save up requestBurst of that time.
+	// A steward takes one box's moves and complaints every requestGap, and lets it save up requestBurst of that time.
 	requestGap   = 50 * time.Millisecond
 	requestBurst = 5 * time.Second
 )
@@ -48,7 +48,8 @@ func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box
 	if err != nil || said.IsUnfit || said.SpareBytes < rec.Size {
 		return errNoRoomToMove(rec.Version, to)
 	}
-	err = rp.writeToLeader(ctx, peer.KindMove, moveRequest{Version: rec.Version, To: to, Seen: set.ChangedAt}, askTimeout)
+	steward := stewardOf(to, rp.cfg.Ledger.Stewards())
+	err = rp.writeTo(ctx, steward, peer.KindMove, moveRequest{Version: rec.Version, To: to, Seen: set.ChangedAt}, askTimeout)
 	if err != nil {
 		return err
 	}
@@ -62,10 +63,10 @@ func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box
 	return nil
 }
 
-// recordMove is the leader's part in a move.
+// recordMove is the part of the destination's steward, which alone counts that box's room.
 func (rp *Repairer) recordMove(ctx context.Context, from roster.Box, request moveRequest) (nothing, error) {
-	if !rp.leads() || !rp.allowRequest(from) {
-		return nothing{}, errNotLeading
+	if !rp.isSteward() || !rp.wardTest()(request.To) || !rp.allowRequest(from) {
+		return nothing{}, errNotOnDuty
 	}
 	members := rp.cfg.Ledger.Roster()
 	rec, _, _ := rp.lookup(request.Version)
@@ -75,7 +76,7 @@ func (rp *Repairer) recordMove(ctx context.Context, from roster.Box, request mov
 	if !isAllowed || isOutdated || rp.cfg.TrustedHolders.Distrusts(to.Box) {
 		return nothing{}, object.Refuse(object.NotNow, "%s may not hand its copy of version %d to %s", from, request.Version, request.To)
 	}
-	// An honest sender has asked the box itself. The leader goes by the catalogue, and so dials nobody.
+	// An honest sender has asked the box itself. The steward goes by the catalogue, and so dials nobody.
 	if rp.isOutOfReach(to.Box) || !rp.fills.reserve(rp.cfg.Ledger, to, rec.Size) {
 		return nothing{}, errNoRoomToMove(rec.Version, to.Box)
 	}
@@ -142,7 +143,7 @@ func (rp *Repairer) CheckDrain() error {
 	return nil
 }
 
-// Drain returns once no floor copy is left, or ctx ends. It is the roster's mark that drains a box: the leader then gives its copysets to others.
+// Drain returns once no floor copy is left, or ctx ends. It is the roster's mark that drains a box: the planner then gives its copysets to others.
 func (rp *Repairer) Drain(ctx context.Context) error {
 	for rp.cfg.Floor.Count() > 0 {
 		if !sleep.For(ctx, passTick) {

@@ -38,6 +38,7 @@ func TestAMoveIsNamedBeforeItIsCopiedAndLetGoOnlyWhenThatHasSpread(t *testing.T)
 		if err != nil || time.Since(began) < custody.SpreadTime {
 			t.Errorf("the move took %v, and gave %v", time.Since(began), err)
 		}
+		time.Sleep(2 * time.Second) // the old holder's next report takes its name off
 		n.ExpectSettled()
 	})
 }

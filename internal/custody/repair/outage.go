@@ -53,12 +53,32 @@ func canWait(set object.Copyset, layout custody.Layout) bool {
 	return len(left) == 2 && left[0].Site != left[1].Site
 }
 
-// countQuiet counts the boxes that have lately begun to fail this one's probes. Those that have long been gone are no outage.
-func (rp *Repairer) countQuiet() (count int) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	for _, co := range rp.coHolders {
-		if co.silent() && co.silence < outageTime {
+// noteSilences keeps silentSince.
+func (p *planner) noteSilences() {
+	before := p.silentSince
+	p.silentSince = map[roster.Box]time.Time{}
+	for _, box := range p.cfg.Ledger.SilentBoxes() {
+		since, isKnown := before[box]
+		if !isKnown && before != nil {
+			since = time.Now()
+		}
+		p.silentSince[box] = since
+	}
+}
+
+// countQuiet counts the boxes that have lately been recorded as silent, or begun to fail this one's
+// probes. Those that have long been gone are no outage.
+func (p *planner) countQuiet() (count int) {
+	for _, since := range p.silentSince {
+		if time.Since(since) < outageTime-custody.ShortestGrace {
+			count++
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for box, co := range p.coHolders {
+		_, isRecorded := p.silentSince[box]
+		if !isRecorded && co.silent() && co.silence < outageTime {
 			count++
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// The leader alone gives copysets their holders. It keeps nothing that its successor would miss.
+// The first steward alone gives copysets their holders. It keeps nothing that its successor would miss.
 
 const (
 	// It goes over the copysets every planInterval, and when there is news, but rests for planRest and planRestPerCopyset after each time.
@@ -33,18 +33,14 @@ const (
 	idleBalanceInterval = time.Hour
 )
 
-var errNotLeading = object.Refuse(object.NotNow, "this box does not lead the ledger, or an upgrade has yet to finish")
-
-func (rp *Repairer) leads() bool {
-	return rp.self.Trusted && rp.cfg.Ledger.Leader() == rp.self.Box && rp.cfg.Ledger.HasLeader() && rp.hasCopysets()
-}
-
-// A planner is what the leader remembers from one pass to the next.
+// A planner is what a steward remembers from one pass to the next.
 type planner struct {
 	*Repairer
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
+	// silentSince is when this box first saw each silence in the ledger, or zero if that was at its start.
+	silentSince map[roster.Box]time.Time
 	// outagePaidAt is when the repairs that have been begun in an outage will have had their time.
 	outagePaidAt time.Time
 	// diskBytes adds up the disks that take copies. grewAt is the position after that last rose, until they are even again.
@@ -54,12 +50,14 @@ type planner struct {
 	nextBalance, nextIdleBalance time.Time
 }
 
-func (rp *Repairer) planWhileLeading(ctx context.Context) {
+// workAsSteward records which of this box's wards are silent, and plans if it is the planner.
+func (rp *Repairer) workAsSteward(ctx context.Context) {
 	p := planner{Repairer: rp, gaveUp: map[roster.Box]time.Time{}, nextIdleBalance: time.Now().Add(idleBalanceInterval)}
 	p.noteDisks()
 	for rp.self.Trusted && sleep.OrWake(ctx, planInterval, rp.planWake) {
 		p.noteDisks()
-		if !rp.leads() {
+		p.noteSilences()
+		if !rp.isSteward() {
 			continue
 		}
 		sets := rp.cfg.Ledger.Copysets()
@@ -90,6 +88,9 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	if time.Since(p.rollCalled) >= planInterval {
 		p.rollCalled = time.Now()
 		p.callRoll(sets, silent)
+	}
+	if !p.isPlanner() {
+		return change
 	}
 	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling, Reluctant: p.isReluctant}
 	vacated, givenUp := p.acceptResignations(sets)

@@ -1,7 +1,8 @@
 // Package repair carries out custody on one box. The catalogue says which copysets the box holds: it fetches what it lacks
 // of those, scrubs what it has, and lets go of any other copy once the holders vouch for theirs.
 //
-// It also watches its co-holders, and tells the leader of any that falls silent. On the leader, it gives copysets their holders.
+// It also watches its co-holders, and tells a steward of any that falls silent. On a steward it
+// judges such reports, and on the first steward it gives copysets their holders.
 package repair
 
 import (
@@ -41,7 +42,7 @@ type Ledger interface {
 
 	FloorHolders(object.Record) []roster.Box
 	HasLeader() bool
-	Leader() roster.Box
+	Stewards() []roster.Box
 	HasCopysets() bool
 	Copyset(object.CopysetID) (object.Copyset, bool)
 	Copysets() []object.Copyset
@@ -97,6 +98,8 @@ type Repairer struct {
 	// arrived is when any transfer last brought bytes.
 	arrived arrival
 	burdens burdens
+	// onDutySince is when the box last became a steward, or got its lease back. It is nil meanwhile.
+	onDutySince atomic.Pointer[time.Time]
 
 	mu sync.Mutex // never held across I/O, work for each version, or a call to the ledger other than Roster
 	// unsettled are the holdings that are not at rest.
@@ -118,10 +121,12 @@ type Repairer struct {
 	erased       []object.Record // whose files are still to be removed
 	newlyAdopted []object.Record // whose files are still to be hashed
 
-	// Only the leader uses these. resignations has the ChangedAt at which a box gave a copyset up, or vacated it.
+	// Only stewards use these. resignations has the ChangedAt at which a box gave a copyset up, or
+	// vacated it. toPassOn has the boxes that this tick's reports call silent.
 	resignations   map[part]object.Version
 	holdUps        map[object.CopysetID]holdUp
 	recordedSilent map[roster.Box]bool
+	toPassOn       map[roster.Box]bool
 	requestsPaidAt map[roster.Box]time.Time
 	fills          fills
 }
@@ -161,6 +166,7 @@ func New(cfg Config) *Repairer {
 		resignations:   map[part]object.Version{},
 		holdUps:        map[object.CopysetID]holdUp{},
 		recordedSilent: map[roster.Box]bool{},
+		toPassOn:       map[roster.Box]bool{},
 		requestsPaidAt: map[roster.Box]time.Time{},
 	}
 	rp.catalogues.Store(1)
@@ -174,6 +180,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindCustodyProbe, rp.answerProbe)
 	handle(rp, peer.KindSecondProbe, rp.giveSecondOpinion)
 	handle(rp, peer.KindCustodyReport, rp.takeReport)
+	handle(rp, peer.KindSilence, rp.takeMergedSilence)
 	handle(rp, peer.KindLetter, rp.openLetter)
 	handle(rp, peer.KindMove, rp.recordMove)
 	handle(rp, peer.KindStandIn, rp.standIn)
@@ -195,8 +202,10 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.resolveUnbound,
 		rp.offerOrphans,
 		rp.watch,
-		rp.reportToLeader,
-		rp.planWhileLeading,
+		rp.reportToStewards,
+		rp.recruitWhileLeaderless,
+		rp.passOnSilence,
+		rp.workAsSteward,
 		rp.scrub,
 		rp.announceUnnamed,
 		rp.auditFloors,

@@ -14,24 +14,27 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// repeatReportAfter is how long a box waits before it tells the same leader the same thing again.
+// repeatReportAfter is how long a box waits before it tells the same steward the same thing again.
 const repeatReportAfter = 10 * time.Second
 
-// reportAfter is how long a silence lasts before the leader is told, so that restarts and short cuts cost it nothing.
+// reportAfter is how long a silence lasts before a steward is told, so that restarts and short
+// cuts cost it nothing.
 // It counts that much of the grace as gone, and times the rest by its own probes.
 const reportAfter = 15 * time.Second
 
-// dialAfter is how long a box has had things to report when it dials the leader, in case a relay is dropping its letters.
+// dialAfter is how long a box has had things to report when it dials a steward, in case a relay
+// is dropping its letters.
 const dialAfter = 2*custody.ShortestGrace - reportAfter
 
-// dialStagger is this box's further wait, so that in a large network a leader that is only late is not dialled by thousands at once.
+// dialStagger is this box's further wait, which keeps the whole network to a fixed rate of dials.
 func (rp *Repairer) dialStagger() time.Duration {
 	const perBox = 25 * time.Millisecond
 	boxes := uint64(len(rp.cfg.Ledger.Roster().Members()))
 	return time.Duration(roster.Score(rp.self.Box, 0)%(boxes+1)) * perBox
 }
 
-// A report is a KindCustodyReport request: what a box would have the leader know. The leader takes its word only about itself.
+// A report is a KindCustodyReport request: what a box would have a steward know. The steward
+// takes its word only about itself.
 type report struct {
 	// Silent are the holders that it can't hear, each with a copyset that the two share.
 	Silent map[roster.Box]object.CopysetID `cbor:"1,keyasint,omitempty"`
@@ -49,44 +52,48 @@ func (r report) equals(other report) bool {
 	return len(r.Complaints) == 0 && maps.Equal(r.Silent, other.Silent) && maps.Equal(r.GivenUp, other.GivenUp) && maps.Equal(r.Vacated, other.Vacated)
 }
 
-// reportToLeader repeats each thing until the ledger shows it. With no leader, it finds stand-ins itself.
-func (rp *Repairer) reportToLeader(ctx context.Context) {
-	var last report
-	var lastLeader roster.Box
-	var sent, recruited time.Time
-	settled := time.Now() // when there was last nothing to report
+// reportToStewards tells this box's steward who is silent, and the planner all the rest.
+func (rp *Repairer) reportToStewards(ctx context.Context) {
+	var ofSilence, toPlanner correspondence
 	for sleep.Tick(ctx, watchTick) {
-		if !rp.hasCopysets() {
-			continue
-		}
-		if !rp.cfg.Ledger.HasLeader() {
-			if time.Since(recruited) >= askedFor { // it has only just gone, perhaps in a cut
-				rp.probeCoHoldersSoon()
-			}
-			if time.Since(recruited) >= recruitInterval {
-				rp.recruitStandIns(ctx)
-				recruited = time.Now()
-			}
+		if !rp.hasCopysets() || !rp.cfg.Ledger.HasLeader() {
 			continue
 		}
 		r := rp.report()
-		if r.size() == 0 {
-			settled = time.Now()
-		}
-		leader := rp.cfg.Ledger.Leader()
-		if r.size() == 0 || r.equals(last) && leader == lastLeader && time.Since(sent) < repeatReportAfter {
-			continue
-		}
-		// Either is repeated if it fails.
-		if time.Since(settled) < dialAfter+rp.dialStagger() {
-			_ = rp.writeToLeader(ctx, peer.KindCustodyReport, r, probeTimeout)
-		} else {
-			_, _ = call[nothing](ctx, rp, leader, peer.KindCustodyReport, r, probeTimeout)
-		}
-		last = r
-		lastLeader = leader
-		sent = time.Now()
+		stewards := rp.cfg.Ledger.Stewards()
+		rp.correspond(ctx, &ofSilence, stewardOf(rp.self.Box, stewards), stewards, report{Silent: r.Silent})
+		r.Silent = nil
+		rp.correspond(ctx, &toPlanner, stewards[0], stewards, r)
 	}
+}
+
+// A correspondence is what a box has last told one steward.
+type correspondence struct {
+	told     report
+	stewards []roster.Box
+	sent     time.Time
+	// undialled is since when it has had things to report, and has not called directly.
+	undialled time.Time
+}
+
+// correspond repeats a report until the ledger shows it, so it ignores a failure.
+func (rp *Repairer) correspond(ctx context.Context, c *correspondence, to roster.Box, stewards []roster.Box, r report) {
+	if r.size() == 0 || c.undialled.IsZero() {
+		c.undialled = time.Now()
+	}
+	isRepeat := r.equals(c.told) && slices.Equal(stewards, c.stewards)
+	if r.size() == 0 || isRepeat && time.Since(c.sent) < repeatReportAfter {
+		return
+	}
+	if time.Since(c.undialled) < dialAfter+rp.dialStagger() {
+		_ = rp.writeTo(ctx, to, peer.KindCustodyReport, r, probeTimeout)
+	} else {
+		_, _ = call[nothing](ctx, rp, to, peer.KindCustodyReport, r, probeTimeout)
+		c.undialled = time.Now()
+	}
+	c.told = r
+	c.stewards = stewards
+	c.sent = time.Now()
 }
 
 func (rp *Repairer) report() report {
@@ -124,10 +131,11 @@ type part struct {
 }
 
 func (rp *Repairer) takeReport(ctx context.Context, from roster.Box, r report) (nothing, error) {
-	if !rp.leads() || r.size() > 2*maxCopysetsListed {
-		return nothing{}, errNotLeading
+	isForPlanner := r.size() > len(r.Silent)
+	if !rp.isSteward() || isForPlanner && !rp.isPlanner() || r.size() > 2*maxCopysetsListed {
+		return nothing{}, errNotOnDuty
 	}
-	rp.lookIntoSilent(from, r.Silent)
+	rp.takeSilence(from, r.Silent)
 	rp.takeResignations(from, r.GivenUp, holdersOf)
 	rp.takeResignations(from, r.Vacated, func(set object.Copyset) []roster.Box { return set.Former })
 	var checks sync.WaitGroup
@@ -148,20 +156,4 @@ func (rp *Repairer) takeResignations(from roster.Box, copysets map[object.Copyse
 			wake(rp.planWake)
 		}
 	}
-}
-
-func (rp *Repairer) lookIntoSilent(from roster.Box, silent map[roster.Box]object.CopysetID) {
-	for box, id := range silent {
-		names := rp.copyset(id).Names()
-		if slices.Contains(names, from) && slices.Contains(names, box) {
-			rp.noteReported(box)
-			rp.lookInto(box)
-		}
-	}
-}
-
-func (rp *Repairer) noteReported(box roster.Box) {
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	rp.coHolderLocked(box).reported = time.Now()
 }

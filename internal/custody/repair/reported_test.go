@@ -21,12 +21,12 @@ type onlyRoster struct {
 
 func (l onlyRoster) Roster() *roster.Roster { return l.members }
 
-func TestReportedBoxesDoNotWaitBehindThousandsThatTheLeaderIsOnlyCalling(t *testing.T) {
+func TestReportedBoxesDoNotWaitBehindThousandsThatAStewardIsOnlyCalling(t *testing.T) {
 	rp := &Repairer{coHolders: map[roster.Box]*coHolder{}}
 	var members []roster.Member
 	for i := range 3000 {
 		co := &coHolder{box: roster.Box(fmt.Sprint("b", i)), calledUntil: time.Now().Add(time.Hour)}
-		if i < 330 {
+		if i < 3*reportedPerTick {
 			co.next = time.Now().Add(-time.Second) // later than the rest
 			co.reported = time.Now().Add(time.Hour)
 		}
@@ -40,7 +40,7 @@ func TestReportedBoxesDoNotWaitBehindThousandsThatTheLeaderIsOnlyCalling(t *test
 			probed[rp.coHolders[box].isReported()]++
 		}
 	}
-	if probed[true] != 330 || probed[false] != 3*probesPerTick {
+	if probed[true] != 3*reportedPerTick || probed[false] != 3*probesPerTick {
 		t.Errorf("in three ticks, %d reported boxes were probed, and %d others", probed[true], probed[false])
 	}
 }

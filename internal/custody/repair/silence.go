@@ -15,13 +15,16 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// The ledger records a box as silent only on the leader's own probes. A report just tells it where to look.
+// The ledger records a box as silent only on its steward's own probes. A report just tells the
+// steward where to look.
 
 const (
-	// lookIntoFor is how long the leader goes on probing a box. That is renewed while the box stays silent.
+	// lookIntoFor is how long a steward goes on probing a box. That is renewed while the box stays silent.
 	lookIntoFor = 2 * planInterval
 	// secondOpinions is how many other trusted boxes it has try, so that one broken link copies nothing.
 	secondOpinions = 2
+	// settlingTime outlasts a probe and its second opinions, and the clearing of suspects after a cut.
+	settlingTime = probeTimeout + 3*suspectTimeout
 	// heardLately is how long a word from a box saves calling it in the roll call.
 	heardLately = 20 * time.Second
 )
@@ -39,16 +42,20 @@ func (rp *Repairer) lookInto(box roster.Box) {
 
 // needsSecondOpinion is true from the last probes of a box's shortest grace until it has been recorded.
 func (rp *Repairer) needsSecondOpinion(box roster.Box) bool {
-	leads := rp.leads()
+	isWard := rp.isSteward() && rp.wardTest()(box)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	return leads && rp.coHolderLocked(box).silence >= custody.ShortestGrace-maxSilenceStep && !rp.recordedSilent[box]
+	return isWard && rp.coHolderLocked(box).silence >= custody.ShortestGrace-maxSilenceStep && !rp.recordedSilent[box]
 }
 
+// askSecondOpinions has other stewards probe a box, or any trusted boxes if those are too few.
 func (rp *Repairer) askSecondOpinions(ctx context.Context, box roster.Box) (health, error) {
-	others := slices.DeleteFunc(custody.TrustedHolders(rp.cfg.Ledger.Roster()), func(m roster.Member) bool {
-		return m.Box == box || m.Box == rp.self.Box || rp.isOutOfReach(m.Box)
-	})
+	isOfNoUse := func(m roster.Member) bool { return m.Box == box || m.Box == rp.self.Box || rp.isOutOfReach(m.Box) }
+	members := rp.cfg.Ledger.Roster()
+	others := slices.DeleteFunc(custody.Members(rp.cfg.Ledger.Stewards(), members), isOfNoUse)
+	if len(others) < secondOpinions {
+		others = slices.DeleteFunc(custody.TrustedHolders(members), isOfNoUse)
+	}
 	answers := make(chan health, secondOpinions)
 	var asks sync.WaitGroup
 	for _, m := range roster.Pick(others, roster.Score(box, 0), secondOpinions) {
@@ -74,26 +81,32 @@ func (rp *Repairer) giveSecondOpinion(ctx context.Context, from, box roster.Box)
 	return rp.askHealth(ctx, box)
 }
 
-// judgeSilence finds the boxes whose grace has run out, and those that have returned. It gives all that are then silent.
+// judgeSilence finds the wards whose grace has run out, and those that have returned. It gives all
+// the boxes that are then silent, wards or not.
 func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyChange, silent map[roster.Box]bool) {
+	isWard := rp.wardTest()
 	recorded := rp.cfg.Ledger.SilentBoxes()
-	quiet := rp.quietBoxes(recorded)
+	quiet, doubted := rp.quietWards(recorded, isWard)
 	silent = map[roster.Box]bool{}
 	for _, box := range recorded {
-		_, isQuiet := quiet[box]
-		if isQuiet && !rp.isGone(box) {
-			silent[box] = true
-		} else {
+		if isWard(box) && quiet[box] == nil {
 			change.Returned = append(change.Returned, box)
+		} else {
+			silent[box] = true
 		}
 	}
 	for box := range quiet {
 		rp.lookInto(box)
 	}
 	for _, set := range sets {
-		missing := slices.DeleteFunc(slices.Clone(set.Holders), func(box roster.Box) bool { return quiet[box] == nil })
-		for _, box := range missing {
-			if !silent[box] && !rp.isGone(box) && quiet[box].silent() && quiet[box].graceLeft(len(set.Holders)-len(missing), false) <= 0 {
+		left := 0
+		for _, box := range set.Holders {
+			if quiet[box] == nil && !doubted[box] {
+				left++
+			}
+		}
+		for _, box := range set.Holders {
+			if !silent[box] && rp.hasMissedOnDuty(quiet[box]) && quiet[box].graceLeft(left, false) <= 0 {
 				silent[box] = true
 				change.Silent = append(change.Silent, box)
 			}
@@ -102,8 +115,17 @@ func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyCh
 	return change, silent
 }
 
-// quietBoxes gives a copy of what is known of each box that is failing its probes, or is recorded as silent and has yet to pass one.
-func (rp *Repairer) quietBoxes(recorded []roster.Box) map[roster.Box]*coHolder {
+// hasMissedOnDuty reports whether a ward has failed a probe that began once this box had settled in
+// as a steward. One that is back from a cut has long found everybody silent.
+func (rp *Repairer) hasMissedOnDuty(co *coHolder) bool {
+	since := rp.onDutySince.Load()
+	return since != nil && co.silent() && co.lastMiss.Sub(*since) >= settlingTime
+}
+
+// quietWards gives a copy of what is known of each ward that is failing its probes, or is recorded
+// as silent and has yet to pass one. doubted has the other stewards' wards that are said or seen to
+// be silent. Those only choose between the longer grace and the shorter.
+func (rp *Repairer) quietWards(recorded []roster.Box, isWard func(roster.Box) bool) (quiet map[roster.Box]*coHolder, doubted map[roster.Box]bool) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	clear(rp.recordedSilent)
@@ -111,33 +133,46 @@ func (rp *Repairer) quietBoxes(recorded []roster.Box) map[roster.Box]*coHolder {
 		rp.recordedSilent[box] = true
 		rp.coHolderLocked(box)
 	}
-	quiet := map[roster.Box]*coHolder{}
+	quiet = map[roster.Box]*coHolder{}
+	doubted = map[roster.Box]bool{}
 	for box, co := range rp.coHolders {
 		isQuiet := co.silent() || rp.recordedSilent[box] && time.Since(co.heard) > custody.ShortestGrace
-		if isQuiet && !rp.isGone(box) {
+		switch {
+		case !isQuiet && !co.isReported() || rp.isGone(box):
+		case !isWard(box):
+			doubted[box] = true
+			if co.silent() && !rp.recordedSilent[box] { // or the planner would soon choose it again
+				co.calledUntil = time.Now().Add(lookIntoFor)
+			}
+		case isQuiet:
 			quiet[box] = new(*co)
 		}
 	}
-	return quiet
+	return quiet, doubted
 }
 
-// callRoll looks into the copysets from none of whose holders anything has been heard, since nobody would report their deaths.
-// Unless one is known to be missing, it opens one connection at most.
+// callRoll looks into the wards that hold copysets from none of whose holders anything has been
+// heard, since nobody would report their deaths. Unless one of those holders is known to be missing,
+// it opens one connection at most.
 func (rp *Repairer) callRoll(sets []object.Copyset, silent map[roster.Box]bool) {
 	isInTouch := func(box roster.Box) bool {
 		link := rp.cfg.Net.Link(box)
 		return box == rp.self.Box || !silent[box] && !link.Suspect && time.Since(link.Heard) < heardLately
 	}
+	isWard := rp.wardTest()
+	isMissing := func(box roster.Box) bool { return silent[box] || rp.isOutOfReach(box) }
 	var cold []roster.Box
 	for _, set := range sets {
 		if set.Versions == 0 || slices.ContainsFunc(set.Holders, isInTouch) {
 			continue
 		}
-		isAnyMissing := slices.ContainsFunc(set.Holders, rp.isOutOfReach)
+		isAnyMissing := slices.ContainsFunc(set.Holders, isMissing)
 		for _, box := range set.Holders {
-			if isAnyMissing {
+			switch {
+			case !isWard(box):
+			case isAnyMissing:
 				rp.lookInto(box)
-			} else {
+			default:
 				cold = append(cold, box)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // A holder may pass every probe, and still never come to have its copies. If it is honest it gives the copyset up itself.
-// Otherwise whoever finds that out tells the leader, which sees for itself.
+// Otherwise whoever finds that out tells the planner, which sees for itself.
 
 const (
 	// A holder gives up once it has lacked copies for stalledFor, if in that time all its transfers brought less than slowestBytesPerS.
@@ -74,7 +74,7 @@ func (rp *Repairer) doubt(rec object.Record, have []roster.Box) {
 	}
 }
 
-// checkComplaint has the leader replace a holder that does not vouch for a copy. To be still fetching is an excuse until its deadline.
+// checkComplaint has the planner replace a holder that does not vouch for a copy. To be still fetching is an excuse until its deadline.
 func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c complaint) {
 	rec, _, _ := rp.lookup(c.Version)
 	set := rp.copyset(rec.Copyset)

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -248,4 +249,21 @@ func (rp *Repairer) isChosen(h *holding, set object.Copyset) bool {
 	earlier := rp.choices(layout, set, maxScouted)
 	rp.probe(custody.Members(earlier, layout.Roster)) // or it would wait for ever behind dead boxes that it has never tried
 	return false
+}
+
+// recruitWhileLeaderless finds stand-ins for as long as no steward could record any.
+func (rp *Repairer) recruitWhileLeaderless(ctx context.Context) {
+	var recruited time.Time
+	for sleep.Tick(ctx, watchTick) {
+		if !rp.hasCopysets() || rp.cfg.Ledger.HasLeader() {
+			continue
+		}
+		if time.Since(recruited) >= askedFor { // it has only just gone, perhaps in a cut
+			rp.probeCoHoldersSoon()
+		}
+		if time.Since(recruited) >= recruitInterval {
+			rp.recruitStandIns(ctx)
+			recruited = time.Now()
+		}
+	}
 }

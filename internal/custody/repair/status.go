@@ -35,7 +35,7 @@ type Status struct {
 	Adopted, LetGo, Rotted int64
 	// Rescued counts the versions whose floors this box has had made again from its demand copies.
 	Rescued int64
-	// Balanced counts the copies that it has had moved to emptier boxes, as the leader.
+	// Balanced counts the copies that it has had moved to emptier boxes, as the planner.
 	Balanced int64
 }
 

@@ -32,8 +32,9 @@ const (
 	silenceBackoff = 32
 	// probesPerTick bounds the cost of watching however many co-holders there are. With more, each is asked less often.
 	probesPerTick = 32
-	// reportedPerTick more go to boxes that have been reported to the leader. A large cut has hundreds, whose graces run only while they are probed.
-	reportedPerTick = 128
+	// reportedPerTick more go to a steward's wards that have been reported, however many those are.
+	// Their graces run only while they are probed.
+	reportedPerTick = 16
 	// maxSilenceStep is the most silence that one failed probe proves. The rest may be this box's own pause.
 	maxSilenceStep = 6 * time.Second
 	// coHolderMemory is how long a box that shares nothing any more is remembered.
@@ -60,13 +61,13 @@ type health struct {
 	Orphans uint32 `cbor:"6,keyasint,omitempty"`
 }
 
-// A coHolder is a box that is named for some of the same copysets, or one that the leader is looking into. Repairer.mu guards it.
+// A coHolder is a box that is named for some of the same copysets, or one that a steward is looking into. Repairer.mu guards it.
 type coHolder struct {
 	box roster.Box
 	// shared counts those copysets. It is watched while there are any, and until calledUntil.
 	shared      int
 	calledUntil time.Time
-	// reported is when another box last told this one, as the leader, that it was silent.
+	// reported is when another box last told this one, as a steward, that it was silent.
 	reported time.Time
 
 	next      time.Time // when to probe it

@@ -125,6 +125,8 @@ func (s *step) apply(c Command) {
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
+	case OpAppoint:
+		s.appoint(c.Stewards)
 	case OpAdopt:
 		s.adopt(c)
 	case OpAlarm:

@@ -69,6 +69,9 @@ type Summary struct {
 	Upgraded bool `cbor:"78,keyasint,omitempty"`
 	// Ungrouped, unless zero, is the version from which records of before Format4 have yet to be put in copysets.
 	Ungrouped object.Version `cbor:"158,keyasint,omitempty"`
+	// Stewards are the trusted boxes that work for the network in the voters' place. There are none
+	// until a leader has appointed some. The slice is never modified.
+	Stewards []roster.Box `cbor:"65,keyasint,omitempty"`
 	// Attested is the latest attestation, if there has been any. It is never modified.
 	Attested *Attestation `cbor:"190,keyasint,omitempty"`
 }

@@ -115,6 +115,8 @@ type Command struct {
 
 	Format Format `cbor:"60,keyasint,omitempty"`
 	Seats  []Seat `cbor:"64,keyasint,omitempty"`
+	// Stewards are those that an OpAppoint names.
+	Stewards []roster.Box `cbor:"65,keyasint,omitempty"`
 }
 
 // A Time is what a majority of the voters' clocks vouch for.

@@ -42,7 +42,7 @@ func declaredOps(t *testing.T) map[string]Op {
 }
 
 func TestEveryKindOfEntryHasAGateOrIsTheVotersOwn(t *testing.T) {
-	votersOwn := []Op{OpFound, OpForm, OpSeat, OpUnseat, OpLead, OpTick, OpDate, OpName, OpAdopt, OpAlarm, OpSweep}
+	votersOwn := []Op{OpFound, OpForm, OpSeat, OpUnseat, OpLead, OpTick, OpDate, OpName, OpAdopt, OpAlarm, OpSweep, OpAppoint}
 	ops := declaredOps(t)
 	if len(ops) < len(gates)+len(votersOwn) {
 		t.Fatalf("only these kinds were found: %v", ops)

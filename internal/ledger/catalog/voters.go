@@ -77,6 +77,7 @@ func (s *step) changeVoters(c Command) {
 	case OpFound:
 		set.Seats = []Seat{c.Seat}
 		set.Leader = c.Seat.Box
+		s.Stewards = nil
 		set.Forming = max(s.Format, c.Format) >= Format4
 		s.Dated = false
 		if s.Format >= Format5 {

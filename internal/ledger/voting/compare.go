@@ -47,6 +47,8 @@ type voterStatus struct {
 	Sighted *sighting `cbor:"12,keyasint,omitempty"`
 	// Syncs is how long its disk takes to save an entry and then to apply it.
 	Syncs time.Duration `cbor:"13,keyasint,omitempty"`
+	// Fresh means that it has a lease, and so is following the ledger.
+	Fresh bool `cbor:"14,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.

@@ -139,6 +139,7 @@ func (n *node) run(ctx context.Context) error {
 	wg.Go(func() { n.dateTerms(ctx) })
 	wg.Go(func() { n.keepTime(ctx) })
 	wg.Go(func() { n.watchLinks(ctx) })
+	wg.Go(func() { n.appointStewards(ctx) })
 	wg.Go(func() { n.seekFasterLeader(ctx) })
 
 	if voters := n.disk.base().ConfState.Voters; len(voters) == 1 && voters[0] == n.disk.id {

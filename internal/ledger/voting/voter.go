@@ -156,6 +156,7 @@ func (v *Voter) voterStatus() voterStatus {
 	s.Old = v.diskIsOld
 	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
 	s.Sighted = v.sighted.Load()
+	s.Fresh = v.Replica.Lease.Within(replica.LeaseTime)
 	if n := v.node.Load(); n != nil {
 		s.Syncs = n.saving.takes() + n.applying.takes()
 	}

@@ -77,6 +77,7 @@ const (
 	KindVouch
 	KindStandIn
 	KindLetter
+	KindSilence
 )
 
 // Reads and placement.
@@ -166,7 +167,7 @@ func (k Kind) Part() string {
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
-	case k >= KindCustodyProbe && k <= KindLetter:
+	case k >= KindCustodyProbe && k <= KindSilence:
 		return "custody"
 	case k == KindForward:
 		return "relayed"

@@ -1,0 +1,52 @@
+package repair_test
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T) {
+	scenario(t, 30, 1, func(t *testing.T, n *custodytest.Network) {
+		records := n.Publish(200, 100)
+		dead := n.Names()[24:]
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		var mu sync.Mutex
+		told := map[roster.Box]roster.Box{}
+		asked := map[roster.Box]bool{}
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			mu.Lock()
+			defer mu.Unlock()
+			if m.Kind == peer.KindSecondProbe && !slices.Contains(n.Stewards(), to) {
+				t.Errorf("%s, which is no steward, was asked for a second opinion", to)
+			}
+			if m.Kind == peer.KindCustodyReport && n.Log.CustodyEntries() == 0 {
+				if other, hasTold := told[from]; hasTold && other != to {
+					t.Errorf("%s told both %s and %s", from, other, to)
+				}
+				told[from] = to
+				asked[to] = true
+			}
+			return true
+		})
+		time.Sleep(deadline)
+		n.SetFilter(nil)
+		for _, rec := range records {
+			if len(without(rec.Holders, dead...)) > 0 {
+				n.ExpectFloor(rec, dead...)
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if len(asked) != len(n.Stewards()) {
+			t.Errorf("the reports went to %v", asked)
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// stewards are those that the leader has appointed.
+func (n *network) stewards() []roster.Box { return n.at(n.status().Leader).Stewards() }
+
+func (n *network) awaitStewards(limit time.Duration, want []roster.Box) {
+	n.Helper()
+	n.within(limit, "the stewards are right on every box", func() bool {
+		return n.each(n.alive(), func(r *run) bool {
+			return len(r.Stewards()) == len(want) && len(without(r.Stewards(), want...)) == 0
+		})
+	})
+}
+
+func TestStewardsAreTheTrustedBoxesThatDoNotVoteAndADeadOneIsDropped(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 2, trusted: func(_, box int) bool { return box == 0 }}, func(n *network) {
+		spares := slices.DeleteFunc(without(n.all, n.status().Voters...), func(box roster.Box) bool {
+			return !n.members[box].Trusted
+		})
+		n.awaitStewards(5*time.Second, spares)
+		planner := n.stewards()[0]
+		n.kill(planner)
+		n.awaitStewards(12*time.Second, without(spares, planner))
+		successor := n.stewards()[0]
+		n.start(planner)
+		n.awaitStewards(25*time.Second, spares)
+		if n.stewards()[0] != successor {
+			n.Error("a box that came back took the first place again")
+		}
+	})
+}
+
+func TestFollowersAreStewardsWhereEveryTrustedBoxVotes(t *testing.T) {
+	simulate(t, shape{sites: 3, boxes: 1}, func(n *network) {
+		first := n.status().Leader
+		n.awaitStewards(5*time.Second, without(n.all, first))
+		n.kill(first)
+		n.within(10*time.Second, "another leads", func() bool { return n.status().Leader != first })
+		n.awaitStewards(5*time.Second, without(n.all, first, n.status().Leader))
+	})
+}
+
+func TestALeaderThatHearsEveryAnswerLateKeepsItsStewards(t *testing.T) {
+	simulate(t, shape{sites: 8, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		spares := without(n.all, n.status().Voters...)
+		n.awaitStewards(5*time.Second, spares)
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			return from != leader || m.Kind != peer.KindLedgerStanding
+		})
+		time.Sleep(time.Minute)
+		n.awaitStewards(0, spares)
+	})
+}

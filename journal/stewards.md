@@ -1,0 +1,37 @@
+# Stewards do the work that grows, and voters don't
+
+## The problem
+
+Among 4,000 real boxes Raft was 6% of the leader's processor time. Every late box was the leader's work: its co-holders reported it, and the leader
+probed up to 160 boxes a second, mostly by dialling. Each new leader began that afresh.
+
+## Who does it instead
+
+| option | why not, or what it costs |
+| --- | --- |
+| Any trusted box with no seat, by a pure function of the roster. | Nothing would say that one had died. Its own watcher may have died with it, and then neither is ever recorded. |
+| The same, less those recorded as silent. | That takes a grace of 30 s, before the grace of its wards begins. Repair has 60 s in all. |
+| One trusted box in the leader's place. | It only moves the hot spot. |
+| **The leader appoints up to eight, in an entry.** | Built. It asks at most 21 boxes how they are, every 2 s, and replaces a steward in 8 s. That is over before the first report, at 15 s. |
+
+With no steward appointed, as in mid-upgrade, the list is the leader alone. So there is one mechanism, and an older box's reports still reach the right place.
+
+## Silence
+
+Every box is the ward of one steward, by rendezvous hashing. That steward alone records it as silent or returned, and probes 16 reported wards a second.
+A box tells only its own steward whom it can't hear. Stewards merge a second's reports, and pass them on. The first steward plans from the ledger's list.
+
+| option | why not |
+| --- | --- |
+| A box tells each suspect's steward. | Up to eight letters for one. |
+| One bitmap for each site, merged up the tree. | Not built. An ordinary box could then drop a whole branch's reports, and couldn't show that a reporter shares a copyset with its suspect. |
+| Any steward may record any box. | One that backs off its probes would record a box again just after another had found it back. |
+
+What went wrong on the way:
+
+- **A steward that came back from a cut recorded a healthy box as silent,** from what it had seen in the cut. Ten outages of a site made 134 copies, where it held 30.
+  Now only a probe that began on duty counts.
+- **The planner forgot dead boxes that were not its wards,** and chose them as stand-ins again after 20 s. It now goes on probing those that it has found silent.
+- A leader that is itself late would find every steward silent, and so take all their work. A round counts only if most voters answered it.
+
+The costs: a death takes two entries and up to 2 s more. The planner sees only its share of an outage at first, so the first 16 boxes of a moderate one are repaired unpaced.
