@@ -48,6 +48,7 @@ type Record struct {
 	// Tags are S3's, as a query string. TagsKey has any that have replaced them.
 	Tags string `cbor:"15,keyasint,omitempty"`
 	// Multipart is the S3 upload that made the version, by which a repeat of its completion is recognised.
+	// In a version that an S3 undo published, it names the version that is repeated.
 	Multipart string `cbor:"16,keyasint,omitempty"`
 	// BeganUnixMs is when an S3 upload began. The ledger turns it into Dating.
 	BeganUnixMs int64 `cbor:"17,keyasint,omitempty"`

@@ -148,15 +148,16 @@ func (b *Box) Delete(_ context.Context, name object.Name, c object.Condition) (o
 }
 
 // Erase implements api.Publisher.
-func (b *Box) Erase(ctx context.Context, name object.Name, v object.Version) (object.Record, error) {
-	newest, _ := b.Newest(name)
-	b.mu.Lock()
-	b.records = slices.DeleteFunc(b.records, func(r object.Record) bool { return r.Name == name && r.Version == v })
-	b.mu.Unlock()
-	if newest.Version == v {
-		return b.Delete(ctx, name, object.Condition{})
+func (b *Box) Erase(_ context.Context, name object.Name, v object.Version) (object.Record, error) {
+	isNewest := object.Condition{Below: v + 1}
+	var deletion object.Record
+	if _, isKept := b.At(name, v); isKept {
+		deletion, _ = b.commit(object.Record{Name: name, Deleted: true}, isNewest, nil)
 	}
-	return object.Record{}, nil
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.records = slices.DeleteFunc(b.records, func(r object.Record) bool { return r.Name == name && r.Version == v })
+	return deletion, nil
 }
 
 func (b *Box) commit(rec object.Record, c object.Condition, data []byte) (object.Record, error) {

@@ -88,7 +88,7 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 	if namesVersion && versionID == "" {
 		return nil, fault.Bad("InvalidArgument", "the versionId in x-amz-copy-source is empty")
 	}
-	path, err := url.PathUnescape(escaped)
+	path, err := url.QueryUnescape(escaped) // as at Amazon, "+" is a space
 	if err != nil {
 		return nil, fault.Bad("InvalidArgument", "x-amz-copy-source must be a URL-encoded bucket/key")
 	}
@@ -118,6 +118,10 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 		return nil, err
 	}
 	from := &source{Stream: api.Stream{Answer: answer}, ofNewest: q.Version == 0}
+	if err := c.refuseLaterSource(&answer.Record); err != nil {
+		from.Close()
+		return nil, err
+	}
 	switch status, _ := c.decideCopy(&answer.Record); status {
 	case http.StatusPreconditionFailed, http.StatusNotModified:
 		return nil, errPrecondition()
@@ -126,6 +130,16 @@ func (c *call) openSource(u intake.Upload) (*source, error) {
 	}
 	c.w.Header().Set(headerCopySource+"-Version-Id", reply.Decimal(answer.Record.Version))
 	return from, nil
+}
+
+// refuseLaterSource refuses a version that may have been written after the copy's client left.
+// Nobody asked for a copy of that one, and its publisher may mean it to stay private.
+func (c *call) refuseLaterSource(rec *object.Record) error {
+	client, _ := caller.Of(c.ctx)
+	if rec.Version <= client.FenceAt(c.Catalog.Position()).Position {
+		return nil
+	}
+	return object.Refuse(object.NotNow, "%s was written while this copy was held up, so the copy had no effect; try again", rec.Name)
 }
 
 // sizeOfCopy is -1 unless this box knows the source, and the key may read it. It opens nothing, since the copy may have to wait.

@@ -25,7 +25,7 @@ type removal struct {
 	DeleteMarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
 }
 
-// remove deletes a name, or releases one version of it. As in S3, what isn't there is removed already.
+// remove deletes a name, or erases one version of it. As in S3, what isn't there is removed already.
 func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (removal, error) {
 	done := removal{Key: key, VersionID: versionID}
 	name, err := object.ParseName(c.bucket + "/" + key)
@@ -43,10 +43,11 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 	if err != nil {
 		return done, err
 	}
-	if version != 0 { // a release names its version, so it can undo no other
-		turn = nil
+	inTurn := turn
+	if version != 0 { // an erasure names its version, so only what it publishes waits its turn
+		inTurn = nil
 	}
-	if err := c.permitIn(turn); err != nil {
+	if err := c.permitIn(inTurn); err != nil {
 		return done, err
 	}
 	began := time.Now()
@@ -56,7 +57,7 @@ func (c *call) remove(turn *writes.Turn, key, versionID, ifMatch string) (remova
 		marker, err = c.Publisher.Delete(c.ctx, name, condition)
 	} else {
 		marker, _ = c.Catalog.At(name, version)
-		_, err = c.Publisher.Erase(c.ctx, name, version)
+		err = c.eraseVersion(turn, name, version)
 	}
 	c.Tally.Write(err, time.Since(began))
 	if err != nil && object.AsRefusal(err).Reason != object.NotFound {
@@ -118,7 +119,8 @@ func (c *call) deleteObjects() error {
 	errs := make([]error, len(order.Object))
 	slots := make(chan struct{}, maxRemoving)
 	var removing sync.WaitGroup
-	for i, o := range order.Object {
+	start := func(i int) {
+		o := order.Object[i]
 		slots <- struct{}{}
 		removing.Go(func() {
 			key := strings.Join(o.Key, "")
@@ -127,6 +129,20 @@ func (c *call) deleteObjects() error {
 			turn.Done()
 			<-slots
 		})
+	}
+	// Newest versions go last, or each would publish again one that is about to be erased.
+	var last []int
+	for i, o := range order.Object {
+		newest, _ := c.Catalog.Newest(object.Name(c.bucket + "/" + strings.Join(o.Key, "")))
+		if slices.Contains(o.VersionID, reply.Decimal(newest.Version)) {
+			last = append(last, i)
+		} else {
+			start(i)
+		}
+	}
+	removing.Wait()
+	for _, i := range last {
+		start(i)
 	}
 	removing.Wait()
 

@@ -40,8 +40,8 @@ func (c *call) walk(bucket, prefix, delimiter, after string, withDeleted bool) i
 				if rec.Deleted && !withDeleted {
 					continue
 				}
-				if at := strings.Index(key[len(prefix):], delimiter); delimiter != "" && at >= 0 {
-					key = key[:len(prefix)+at+len(delimiter)]
+				if folder, isFolder := folderOf(key, prefix, delimiter); isFolder {
+					key = folder
 					rec = nil
 					from = pastAll(bucket + "/" + key)
 				}
@@ -51,6 +51,15 @@ func (c *call) walk(bucket, prefix, delimiter, after string, withDeleted bool) i
 			}
 		}
 	}
+}
+
+// folderOf cuts a key after the first delimiter that follows its prefix, if there is one.
+func folderOf(key, prefix, delimiter string) (_ string, isFolder bool) {
+	at := strings.Index(key[len(prefix):], delimiter)
+	if delimiter == "" || at < 0 {
+		return key, false
+	}
+	return key[:len(prefix)+at+len(delimiter)], true
 }
 
 // A listing is what the answers to all three kinds of listing share.
@@ -242,7 +251,14 @@ func (c *call) walkVersions(afterKey string, below object.Version) iter.Seq2[str
 	prefix := c.query.Get("prefix")
 	return func(yield func(string, *object.Record) bool) {
 		older := func(name object.Name, below object.Version) bool {
+			// A version is listed as its latest repeat, or a tool would erase it as an old one.
+			first, _ := c.Catalog.At(name, below)
+			isListed := map[object.Version]bool{originalOf(&first): true}
 			for rec, ok := c.Catalog.Before(name, below); ok; rec, ok = c.Catalog.Before(name, rec.Version) {
+				if isListed[originalOf(&rec)] {
+					continue
+				}
+				isListed[originalOf(&rec)] = true
 				if !yield(name.Key(), &rec) {
 					return false
 				}

@@ -143,10 +143,11 @@ func (c *call) listUploads() (err error) {
 		Bucket, Prefix, KeyMarker, NextKeyMarker string
 		UploadIDMarker                           string `xml:"UploadIdMarker"`
 		NextUploadIDMarker                       string `xml:"NextUploadIdMarker"`
-		EncodingType                             string `xml:",omitempty"`
+		Delimiter, EncodingType                  string `xml:",omitempty"`
 		MaxUploads                               int
 		IsTruncated                              bool
 		Upload                                   []listedUpload
+		CommonPrefixes                           []struct{ Prefix string }
 	}{Bucket: c.bucket, EncodingType: c.query.Get("encoding-type")}
 	result.MaxUploads, err = c.pageSize("max-uploads")
 	if err != nil {
@@ -154,22 +155,33 @@ func (c *call) listUploads() (err error) {
 	}
 	afterKey := c.query.Get("key-marker")
 	afterID := c.query.Get("upload-id-marker")
-	result.Prefix = c.echo(c.query.Get("prefix"))
+	prefix := c.query.Get("prefix")
+	delimiter := c.query.Get("delimiter")
+	result.Prefix = c.echo(prefix)
+	result.Delimiter = c.echo(delimiter)
 	result.KeyMarker = c.echo(afterKey)
 	result.UploadIDMarker = afterID
 	for _, plan := range c.Parts.Plans() {
-		key := plan.Name.Key()
-		laterOfSameKey := key == afterKey && afterID != "" && plan.ID > afterID
-		after := key > afterKey || laterOfSameKey
-		if plan.Name.Bucket() != c.bucket || !strings.HasPrefix(key, c.query.Get("prefix")) || !after {
+		if plan.Name.Bucket() != c.bucket || !strings.HasPrefix(plan.Name.Key(), prefix) {
 			continue
 		}
-		if len(result.Upload) == result.MaxUploads {
+		key, isFolder := folderOf(plan.Name.Key(), prefix, delimiter)
+		laterOfSameKey := !isFolder && key == afterKey && afterID != "" && plan.ID > afterID
+		if key <= afterKey && !laterOfSameKey {
+			continue
+		}
+		if len(result.Upload)+len(result.CommonPrefixes) == result.MaxUploads {
 			result.IsTruncated = result.MaxUploads > 0
 			break
 		}
-		result.Upload = append(result.Upload, listedUpload{Key: c.encode(key), Initiated: stamp(plan.Began), UploadID: plan.ID})
 		result.NextKeyMarker = c.encode(key)
+		if isFolder {
+			result.CommonPrefixes = append(result.CommonPrefixes, struct{ Prefix string }{c.encode(key)})
+			result.NextUploadIDMarker = ""
+			afterKey = key
+			continue
+		}
+		result.Upload = append(result.Upload, listedUpload{Key: c.encode(key), Initiated: stamp(plan.Began), UploadID: plan.ID})
 		result.NextUploadIDMarker = plan.ID
 	}
 	return c.send("ListMultipartUploadsResult", result)

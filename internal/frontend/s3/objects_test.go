@@ -30,7 +30,7 @@ func TestAnObjectKeepsItsBytesHeadersAndVersions(t *testing.T) {
 	r.refused("InvalidRange")(r.GetObject(r.ctx, &sdk.GetObjectInput{Bucket: r.bucket, Key: new(key), Range: new("bytes=10-")}))
 	r.refused("NotModified")(r.GetObject(r.ctx, &sdk.GetObjectInput{Bucket: r.bucket, Key: new(key), IfNoneMatch: got.ETag}))
 
-	must(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("copy"), CopySource: new("clips/" + url.PathEscape(key) + "?versionId=" + *old.VersionId)}))
+	must(r.CopyObject(r.ctx, &sdk.CopyObjectInput{Bucket: r.bucket, Key: new("copy"), CopySource: new("clips/" + url.QueryEscape(key) + "?versionId=" + *old.VersionId)}))
 	r.reads(r.getting("copy"), "old")
 
 	must(r.DeleteObjects(r.ctx, &sdk.DeleteObjectsInput{Bucket: r.bucket, Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new(key)}, {Key: new("copy")}}}}))

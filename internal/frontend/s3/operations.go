@@ -84,7 +84,7 @@ var operations = [...]operation{
 		parameter: "uploads",
 		serve:     (*call).listUploads,
 		needs:     currentBucket,
-		options:   "prefix delimiter= encoding-type=url max-uploads key-marker upload-id-marker",
+		options:   "prefix delimiter encoding-type=url max-uploads key-marker upload-id-marker",
 	},
 	{level: atBucket, method: "GET", parameter: "lifecycle", serve: (*call).getLifecycle, needs: currentBucket},
 	{level: atBucket, method: "GET", parameter: "cors", serve: (*call).getCORS, needs: currentBucket},

@@ -22,7 +22,7 @@ func (c *call) refuseUnpinnedRange(answer *api.Answer) error {
 	if !c.mayHaveHadOthers(served) {
 		return nil
 	}
-	return object.Refuse(object.ConditionFailed, "%s has had other versions, or may have, so this range could join two of them. Send If-Match or versionId, as newer tools do; "+
+	return object.Refuse(object.ConditionFailed, "%s has had other bytes, or may have, so this range could join two versions. Send If-Match or versionId, as newer tools do; "+
 		"or download it in one request, as aws s3api get-object does; or accept the risk with: tidewater bucket %s --pinned-ranges=false", c.name, c.bucket)
 }
 
@@ -42,9 +42,28 @@ func (c *call) namesVersion() bool {
 	return version != 0
 }
 
-// mayHaveHadOthers counts a forgotten version only if the range could be of it.
+// mayHaveHadOthers reports whether a name may have had other bytes than those served. It counts
+// a forgotten version only if the range could be of it.
 func (c *call) mayHaveHadOthers(served *object.Record) bool {
-	newest, _ := c.Catalog.Newest(c.name)
 	_, span := c.decide("", served)
-	return served.Previous != 0 || newest.Version > served.Version || c.Catalog.ForgottenSize(c.name) > span.Offset
+	if c.Catalog.ForgottenSize(c.name) > span.Offset {
+		return true
+	}
+	rec, isKept := c.Catalog.Newest(c.name)
+	if !isKept || rec.Version < served.Version {
+		rec = *served
+	}
+	for range maxVersionsSearched {
+		if !rec.Deleted && (rec.Root != served.Root || rec.Size != served.Size) {
+			return true
+		}
+		if rec.Previous == 0 {
+			return false
+		}
+		rec, isKept = c.Catalog.At(c.name, rec.Previous)
+		if !isKept {
+			return true
+		}
+	}
+	return true
 }

@@ -107,3 +107,16 @@ func TestABareLaterRangeIsRefusedIfItsNameMayHaveBeenForgotten(t *testing.T) {
 	r.reads(r.part("3-"), "b")
 	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
 }
+
+func TestABareLaterRangeIsServedWhileEveryVersionHasTheSameBytes(t *testing.T) {
+	r := newRig(t)
+	r.put("tiles", "aaaa")
+	r.erase("tiles", nil)
+	r.put("tiles", "aaaa")
+	r.reads(r.part("2-"), "aa")
+	other := r.put("tiles", "bbbb")
+	r.put("tiles", "aaaa")
+	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
+	r.erase("tiles", other.VersionId)
+	r.refused("PreconditionFailed")(r.GetObject(r.ctx, r.part("2-")))
+}

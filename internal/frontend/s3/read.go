@@ -195,6 +195,9 @@ func (c *call) describe(answer *api.Answer, status int, span object.Span) {
 	h.Set("Last-Modified", modified(rec).Format(http.TimeFormat))
 	h.Set(reply.HeaderSource, string(cmp.Or(answer.Source, api.FromBox)))
 	h.Set("Cache-Control", reply.CacheControl(rec))
+	if answer.Age >= time.Second {
+		h.Set("Age", strconv.FormatInt(int64(answer.Age/time.Second), 10))
+	}
 	if status == http.StatusNotModified {
 		return
 	}

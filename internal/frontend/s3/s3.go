@@ -46,12 +46,14 @@ type Config struct {
 // A Frontend serves the S3 interface.
 type Frontend struct {
 	cfg Config
+	// repeating has a token for each version that a deletion is publishing again.
+	repeating chan struct{}
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
-	return &Frontend{cfg: cfg}
+	return &Frontend{cfg: cfg, repeating: make(chan struct{}, maxRepeating)}
 }
 
 // A call is one request on its way through the frontend.
@@ -66,6 +68,8 @@ type call struct {
 	id string
 	// turn is set for a request that may change its object.
 	turn *writes.Turn
+	// repeating is the Frontend's.
+	repeating chan struct{}
 
 	bucket string      // empty at the root
 	name   object.Name // empty at the root or a bucket
@@ -87,6 +91,7 @@ type call struct {
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
+	c.repeating = fe.repeating
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
 	if err := c.serve(); err != nil {
