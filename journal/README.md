@@ -73,6 +73,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
 - [signed-acknowledgement](signed-acknowledgement.md): a signed head on three disks, and what that costs a publish
+- [trash](trash.md): one rule for deleting what a rule erased
 - [keepers](keepers.md): two copies where no thief can reach
 - [recovery](recovery.md), [backup](backup.md): the longest signed history in reach; increments, and their times
 - [three-to-five-voters](three-to-five-voters.md): forming, shrinking, a note for one boot, and lent logs

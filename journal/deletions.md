@@ -8,7 +8,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | where | what goes | what it rests on |
 | --- | --- | --- |
 | `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, even if it is damaged, unless it is missing, the box has just verified a kept one, two other trusted sites were among the witnesses, or the version needs no keeper. |
-| `repair.collectReleased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or an origin's). |
+| `repair.collectErased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or a fetched object whose bucket still has an origin). |
 | `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
 | `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It could not be mended in place, and has just failed its hashing. A trusted holder has just passed. |
@@ -22,23 +22,23 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `store.evacuate` | A segment of the sidecar log. | All of it was read, and its live sidecars that pass their checksums were appended to the log first. |
 | `store.MakeDir`, `replaceFolder`, `ListAtStart` | Nothing: a folder is renamed. | Something else is in its place, or its error lasts while other files work (`durable.Insist`). Nothing removes it later, or the files that could not be moved out of it. |
 
-## Kept and held copies (`custody/keep`)
+## Kept copies and trash (`custody/keep`)
 
 | where | what goes | what it rests on |
 | --- | --- | --- |
 | `letGo` | A surplus kept copy. | It has stepped back, and keepers in two sites have since read theirs (`kept.pml`). |
 | `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
 | `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
-| `collect`, by `dropHeldOf` | A held file. | The entry has come, and shows that a publisher released it. |
+| `collect`, by `dropTrashOf` | A trash file. | The entry has come, and shows that a publisher released it. |
 | `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
-| `releaseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
+| `eraseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
-| `fetchHeld` | A held file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
-| `tidy` | A held file. | 30 days of the ledger's time have passed. |
-| `dropHeld` | The oldest held files. | They are promised only room permitting. A recorded version's copy or a drained box's held file needs their room. Together those take as many bytes as they have, and up to one file more. Or they have over half of what is spare: new ones then take the place of old, and the rest of the excess goes after an hour. Bytes that are still on their way in, as an open upload's are, count toward no shortage. No file's size is only presumed. |
-| `holdFloorCopy` | A released floor file that was to be held. | It is empty or missing, or has hashed wrong. |
-| `OpenShelf`, `loadHeld`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
+| `fetchTrash`, by `dropTrashOf` | A trash file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
+| `trimTrash` | Trash files, for age or room. | [The trash rule](trash.md): 30 days of the ledger's time, or a shortage that recorded versions alone make. No file's size is only presumed. |
+| `forgetMissingTrash` | A note. | A listing shows that its file has been taken away. |
+| `trashFloorFile` | An erased floor file that was to go to the trash. | It is empty or missing, or has hashed wrong. |
+| `OpenShelf`, `loadTrash`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
 
 ## The ledger (`ledger`)
 
@@ -95,7 +95,8 @@ No command removes a snapshot or a version's bytes from a store.
 
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
-- Held files go for a shortage of room that has lasted an hour, which may still be a mistake. Nothing can show that it is not, and to keep them would break `--disk-mb`.
-- An upload counts toward a shortage once it is sealed, though its commit may yet be refused. A copy that arrives meanwhile can take its own size from held files.
+- Trash files go for a shortage of room that has lasted an hour, which may still be a mistake. Nothing can show that it is not, and to keep them would break `--disk-mb`.
+  Within that hour, a recorded copy that arrives still takes its own size from them.
+- Trash files go for a copy that fits no other way before it is stored. Its source has just sent all of it, but may fail the second time.
 
-An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchHeld`, or the proofs in `ledger.Outcomes` and `MayLetGo`.
+An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchTrash`, or the proofs in `ledger.Outcomes` and `MayLetGo`.

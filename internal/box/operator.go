@@ -89,6 +89,7 @@ func (b *box) health() diagnosis.Health {
 		FloorBytes:        disk.Floor,
 		DemandBytes:       disk.Demand,
 		KeptBytes:         disk.Kept,
+		TrashBytes:        kept.TrashBytes,
 		KeptRoomBytes:     kept.RoomBytes,
 		KeptCapacityBytes: kept.CapacityBytes,
 		Unkept:            kept.Unkept,

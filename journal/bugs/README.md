@@ -23,7 +23,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
-| [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of held files gets 507 | `TestAPublishThatNeedsTheRoomOfTrashFilesIsSaved` |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
@@ -81,10 +80,17 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deploy-publishes-what-an-included-ignore-list-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` misread an ignore list, and published what it covered |
 | [deploy-that-renames-a-service-runs-a-retry-again](deploy-that-renames-a-service-runs-a-retry-again.md) | a retry was run again once a deploy had led its path to another module |
 | [encoder-gives-its-token-to-anyone](encoder-gives-its-token-to-anyone.md) | the guide's ffmpeg command checked no certificate |
+| [expiry-holds-nothing-of-a-retired-origin](expiry-holds-nothing-of-a-retired-origin.md) | an expiry deleted every copy of files that had outlasted their origin |
+| [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of the trash gets 507, and the way out needed a restart |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js had a speed for its verdict |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
 | [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
+| [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
+| [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
+| [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |
+| [revocations-take-the-last-trash](revocations-take-the-last-trash.md) | two quick revocations could take both copies of a trash file |
+| [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
 
 ## Ended with format 5
 

@@ -6,8 +6,9 @@
 
 **Cause.** Held files [make way only for a recorded version](refused-s3-upload-deletes-held-files.md), and a version is recorded only once its bytes are on the disks.
 
-**Open.** Both don't fit within `--disk-mb`, and deleting first lost held files to uploads that then failed. So the files stay. The 507 names them, their boxes and the way out.
+**A limit.** Both don't fit within `--disk-mb`, and deleting first lost held files to uploads that then failed. So the files stay, and the 507 names them and their boxes.
+The way out needs no restart now: a box notices files that are taken away. `status` counts the trash in how full a disk is.
 
-**Test.** `TestAPublishThatNeedsTheRoomOfTrashFilesIsSaved` in `internal/custody/keep` is expected to fail. `TestARefusalNamesTrashFilesOnlyIfTheyAreInTheWay` checks the message.
+**Test.** `TestAPublishThatNeedsTheTrashsRoomIsSavedOnceThatIsEmptiedWithNoRestart` and `TestARefusalNamesTrashFilesOnlyIfTheyAreInTheWay` in `internal/custody/keep`.
 
 **Cost.** One optional field in a full holder's receipt.

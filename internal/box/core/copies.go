@@ -112,6 +112,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Pull:        c.Delivery.PullToKeep,
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return c.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
+		Unrecorded:  func() (int64, bool) { return c.Repairer.Unrecorded() },
 		Log:         cfg.Log,
 	})
 	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.TrustedHolder.Distrusts})

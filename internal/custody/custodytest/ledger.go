@@ -27,6 +27,7 @@ type Log struct {
 	elected atomic.Uint64
 	// These are what trusted holders see of its format, its buckets and its time.
 	keeps, allowsUnkept atomic.Bool
+	origin              atomic.Value
 	skipped             atomic.Int64
 	members             *roster.Roster
 	refuse              func() (commit bool, err error)

@@ -42,6 +42,7 @@ func (b *Box) wireTrustedHolder(cfg *repair.Config, disk store.Disk, budget *sto
 		},
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
+		Unrecorded:  func() (int64, bool) { return b.Repairer.Unrecorded() },
 	})
 	cfg.TrustedHolders = dormantTrustedHolder{TrustedHolder: b.TrustedHolder, box: b}
 }
@@ -79,8 +80,12 @@ func (v trustedHoldersView) Age(rec object.Record) time.Duration {
 // AllowUnkept gives every bucket that setting.
 func (l *Log) AllowUnkept() { l.allowsUnkept.Store(true) }
 
+// SetOrigin gives every bucket an origin or, if that is empty, takes it away.
+func (l *Log) SetOrigin(url string) { l.origin.Store(url) }
+
 func (v trustedHoldersView) Bucket(string) object.Bucket {
-	return object.Bucket{AllowUnkept: v.log.allowsUnkept.Load()}
+	origin, _ := v.log.origin.Load().(string)
+	return object.Bucket{AllowUnkept: v.log.allowsUnkept.Load(), Origin: origin}
 }
 
 // Skip moves the ledger's time on, as trusted holders see it.

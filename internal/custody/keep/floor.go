@@ -40,7 +40,7 @@ func (k *TrustedHolder) UnverifiedChunk(rec object.Record, index int) ([]byte, e
 	if k.KeptState(rec) == custody.Lacks || index < 0 || index >= rec.Chunks() {
 		return nil, errAbsent
 	}
-	return k.shelf.readChunk(rec, index)
+	return k.shelf.readChunk(k.shelf.pathOf(rec.Upload), rec, index)
 }
 
 // Promote implements repair.Keepers.
@@ -48,13 +48,26 @@ func (k *TrustedHolder) Promote(rec object.Record, as store.Label, intent []byte
 	if !k.shelf.Has(rec) {
 		return errAbsent
 	}
-	err := k.cfg.Floor.TakeIn(k.shelf.pathOf(rec.Upload), as, rec, intent)
+	err := k.shelf.moveToFloor(k.cfg.Floor, rec, as, intent)
 	if err != nil {
 		return errors.Join(err, k.shelf.verify(rec)) // which condemns the copy if it is at fault
 	}
-	k.shelf.remove(rec.Upload)
 	k.lookSoon(rec.Version, changed)
 	return nil
+}
+
+// moveToFloor leaves the files unlocked while the floor hashes and syncs this one, so that many
+// can share a sync. Both are charged for it meanwhile, so one of those charges is pending.
+func (s *Shelf) moveToFloor(floor *store.Floor, rec object.Record, as store.Label, intent []byte) error {
+	defer s.beginMove(rec.Upload)()
+	bytes := s.budget.Footprint(rec.Size)
+	s.budget.MarkPending(bytes)
+	defer s.budget.MarkPending(-bytes)
+	err := floor.TakeIn(s.pathOf(rec.Upload), as, rec, intent)
+	if err == nil {
+		s.remove(rec.Upload)
+	}
+	return err
 }
 
 // Retire implements repair.Keepers. The floor copy may have counted as one of the two, and so becomes a kept copy.

@@ -83,7 +83,7 @@ type trashPart struct {
 	SinceMs int64           `cbor:"4,keyasint,omitempty"`
 	Note    []byte          `cbor:"5,keyasint,omitempty"`
 	Offset  int64           `cbor:"6,keyasint,omitempty"`
-	// IsSpare says that the sender is staying, so that the file is not worth another's room.
+	// IsSpare says that the sender is staying, and so keeps its own file.
 	IsSpare bool `cbor:"7,keyasint,omitempty"`
 }
 
@@ -106,7 +106,7 @@ func (k *TrustedHolder) handOnTrash(ctx context.Context) error {
 	}
 	_ = offers.Wait() // none fails
 	if left.Load() > 0 {
-		const advice = "see that the other trusted boxes are running, upgraded and have room, or delete the files in its released/ folder to do without them; then drain it again"
+		const advice = "see that the other trusted boxes are running and have room, or delete the files in its released/ folder to do without them; then drain it again"
 		return object.Refuse(object.NotNow, "%s has not left, because it could not hand on %d files that a rule erased; %s", k.self.Box, left.Load(), advice)
 	}
 	return nil
@@ -160,7 +160,7 @@ func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTra
 		return false, nil
 	}
 	if !offer.IsSpare { // its box will leave on this word
-		for _, own := range k.shelf.trashFilesOf(offer.Upload) {
+		for _, own := range k.shelf.trashFilesOf(offer.Upload, sound) {
 			if err := k.verifyTrash(own); err != nil {
 				return false, err
 			}
@@ -179,11 +179,8 @@ func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTra
 }
 
 func (k *TrustedHolder) fetchTrash(ctx context.Context, offer trashPart) error {
-	if offer.IsSpare && k.shelf.trashSize()+k.shelf.chargeOf(offer.file())+noteBytes > k.room()/2 {
+	if !k.measureTrashRoom().MayTake(k.offeredBytes(offer)) {
 		return errNoRoom
-	}
-	if !offer.IsSpare && offer.Size+noteBytes <= k.room() {
-		k.shelf.dropTrash(func(room store.SettledRoom) int64 { return offer.Size + noteBytes - max(0, room.Kept) })
 	}
 	st := k.stage(offer.Size + noteBytes)
 	defer st.discard()
@@ -209,20 +206,28 @@ func (k *TrustedHolder) fetchTrash(ctx context.Context, offer trashPart) error {
 	case k.shelf.hasTrash(offer.Upload): // a drain's damaged file is taken only for want of any other
 		return nil
 	}
-	err := k.shelf.installTrash(offer.file(), offer.Note, atBest, st.rename)
+	err := k.installTrash(offer, atBest, st.rename)
 	if err == nil && isProved && k.shelf.disk.SyncDir(trashDir) == nil {
 		k.shelf.dropTrashOf(offer.Upload, conditionBy(offer.Note)-1)
 	}
 	return err
 }
 
-// installTrash is moveToTrash, unless as good a file has come meanwhile.
-func (s *Shelf) installTrash(h trashFile, note []byte, atBest condition, rename renamer) error {
-	defer s.lockFiles()()
-	if s.conditionOf(h.upload) >= min(atBest, conditionBy(note)) {
+func (k *TrustedHolder) offeredBytes(offer trashPart) int64 {
+	return k.shelf.chargeOf(offer.file()) + noteBytes
+}
+
+// installTrash is moveToTrash, unless as good a file has come meanwhile, or others have taken the
+// room. A drain would otherwise end on the strength of a file that the trash rule then deletes.
+func (k *TrustedHolder) installTrash(offer trashPart, atBest condition, rename renamer) error {
+	defer k.shelf.lockFiles()()
+	if k.shelf.conditionOf(offer.Upload) >= min(atBest, conditionBy(offer.Note)) {
 		return nil
 	}
-	return s.moveToTrash(h, note, atBest, rename)
+	if !k.trashRoom().MayTake(k.offeredBytes(offer)) {
+		return errNoRoom
+	}
+	return k.shelf.moveToTrash(offer.file(), offer.Note, atBest, rename)
 }
 
 func (k *TrustedHolder) readTrash(_ context.Context, part trashPart) ([]byte, error) {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
-	"harborline.example/tidewater/internal/custody/keep"
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -277,7 +277,7 @@ func TestKeptCopiesMakeWayForAFloorCopyAndAreMadeAgainElsewhere(t *testing.T) {
 		records := publishMany(t, n, 30, 20_000)
 		time.Sleep(soon)
 		b := n.Box(trustedHolders[0])
-		b.TrustedHolder.MakeWay(t.Context(), roomy)
+		b.TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
 		stage, err := b.Floor.Stage(roomy - b.Floor.Usage().Floor)
 		if err != nil || len(b.Disk.Files("kept/")) > 0 {
 			t.Fatalf("the floor got its room with %v, and %d kept copies are left", err, len(b.Disk.Files("kept/")))
@@ -439,7 +439,7 @@ func TestWhatARuleReleasedIsHeldForThirtyDaysAndWhatAPublisherErasedIsNot(t *tes
 				for _, box := range trustedHolders {
 					n.Restart(box)
 				}
-				n.Log.Skip(keep.TrashLifetime - time.Hour)
+				n.Log.Skip(custody.TrashLifetime - time.Hour)
 				time.Sleep(later)
 				files := trash(n)
 				if len(files) != 1 || !slices.EqualFunc(files[byRule.Name], [][]byte{content, content}, bytes.Equal) {

@@ -34,6 +34,8 @@ type survey struct {
 	Losses uint64 `cbor:"122,keyasint,omitempty"`
 	// Awaited, in a regular check, is where the asker's ledger was at the one before.
 	Awaited object.Version `cbor:"3,keyasint,omitempty"`
+	// CountLastTrash asks for LastTrash in the reply.
+	CountLastTrash bool `cbor:"4,keyasint,omitempty"`
 }
 
 type surveyReply struct {
@@ -52,6 +54,8 @@ type surveyReply struct {
 	Unsound []byte `cbor:"8,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
+	// LastTrash is how many of the files that a rule erased no other trusted holder has.
+	LastTrash int `cbor:"9,keyasint,omitempty"`
 }
 
 // peers is what this trusted holder has last heard from each, itself included.
@@ -223,9 +227,13 @@ func call[Reply any](ctx context.Context, net peer.Network, to roster.Box, kind 
 	return wire.Ask[Reply](ctx, net, to, kind, peer.Bulk, request)
 }
 
-func (k *TrustedHolder) answerSurvey(_ context.Context, question survey) (surveyReply, error) {
+func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surveyReply, error) {
 	if k.cfg.Floor.Stalled() {
 		return surveyReply{}, object.Refuse(object.NotNow, "this box's disk has stopped answering")
+	}
+	if question.CountLastTrash {
+		last := k.countLastTrash(ctx)
+		return surveyReply{LastTrash: last}, ctx.Err()
 	}
 	uploads := question.Uploads
 	if question.Verify.Version != 0 && k.reread(question.Verify) {

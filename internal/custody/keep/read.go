@@ -23,20 +23,24 @@ func (s *Shelf) Chunk(rec object.Record, index int) ([]byte, error) {
 	if index < 0 || index >= rec.Chunks() {
 		return nil, object.Refuse(object.Unsatisfiable, "version %d has no chunk %d", rec.Version, index)
 	}
-	chunk, err := s.readChunk(rec, index)
-	if err == nil && !hashes.Verify(index, chunk) {
-		err = errCorrupt
-	}
+	var chunk []byte
+	err = s.check(rec, func(path string) (err error) {
+		chunk, err = s.readChunk(path, rec, index)
+		if err == nil && !hashes.Verify(index, chunk) {
+			return errCorrupt
+		}
+		return err
+	})
 	if err != nil {
-		return nil, s.condemn(rec, err)
+		return nil, err
 	}
 	return chunk, nil
 }
 
-func (s *Shelf) readChunk(rec object.Record, index int) ([]byte, error) {
+func (s *Shelf) readChunk(path string, rec object.Record, index int) ([]byte, error) {
 	span := rec.ChunkSpan(index)
 	chunk := make([]byte, span.Length)
-	return chunk, store.ReadFull(s.disk, s.pathOf(rec.Upload), chunk, span.Offset)
+	return chunk, store.ReadFull(s.disk, path, chunk, span.Offset)
 }
 
 // ChunkHashes returns the version's, checked against its record. Do not modify them. The first call reads the whole copy.
@@ -75,13 +79,16 @@ func (s *Shelf) verify(rec object.Record) error {
 	return err
 }
 
-func (s *Shelf) hash(rec object.Record) (object.ChunkHashes, error) {
-	hashes, err := hashFile(s.disk, s.pathOf(rec.Upload), rec.Size)
-	if err == nil && !rec.Matches(hashes) {
-		err = errCorrupt
-	}
+func (s *Shelf) hash(rec object.Record) (hashes object.ChunkHashes, err error) {
+	err = s.check(rec, func(path string) (err error) {
+		hashes, err = hashFile(s.disk, path, rec.Size)
+		if err == nil && !rec.Matches(hashes) {
+			return errCorrupt
+		}
+		return err
+	})
 	if err != nil {
-		return nil, s.condemn(rec, err)
+		return nil, err
 	}
 	return hashes, nil
 }
@@ -99,10 +106,20 @@ func hashFile(disk store.Disk, path string, size int64) (hashes object.ChunkHash
 	return hashes, nil
 }
 
-// condemn stops a copy from counting, if the error is its own fault. The file stays until it has been replaced.
-func (s *Shelf) condemn(rec object.Record, err error) error {
+// check runs a read of a copy's file. If that fails by the file's own fault, the copy stops
+// counting, and stays until it has been replaced. A file that the shelf has moved is not at fault.
+func (s *Shelf) check(rec object.Record, read func(path string) error) error {
+	before, found := s.look(rec.Upload)
+	if !found {
+		return errAbsent
+	}
+	err := read(before.path(rec.Upload))
+	if err == nil {
+		return nil
+	}
 	s.edit(rec.Upload, func(c *keptCopy) {
-		if !c.bad && durable.FileAtFault(err) && !errors.Is(err, store.ErrStalled) {
+		hasMoved := c.moving > 0 || c.generation != before.generation
+		if !hasMoved && !c.bad && durable.FileAtFault(err) && !errors.Is(err, store.ErrStalled) {
 			c.bad = true
 			s.losses.add(rec.Version)
 			offer(s.rotted, rec.Version)

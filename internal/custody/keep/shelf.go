@@ -46,12 +46,14 @@ type Shelf struct {
 
 	// leftovers has the bytes reserved for each incoming file that could not be removed, by its path.
 	leftovers sync.Map
-	// changing has a token while a file is renamed or removed, and the index changed to match.
-	changing chan struct{}
+	// changing is taken while a file is renamed or removed, and the index changed to match.
+	changing turn
 
-	mu     sync.Mutex // never held across I/O
-	copies map[object.UploadID]*keptCopy
-	trash  []trashFile // oldest first
+	mu          sync.Mutex // never held across I/O
+	copies      map[object.UploadID]*keptCopy
+	generations uint32
+	// trash has the oldest first. A change takes the files' lock too, so either lock lets it be read.
+	trash []trashFile
 	// unsynced are the paths of their latest notes.
 	unsynced []string
 	// newlyTrashed are those that have yet to be looked for on other trusted holders.
@@ -73,6 +75,10 @@ type keptCopy struct {
 	made, seen time.Time
 	// bad is set while the file is corrupt or unreadable, and steppedBack while the box is about to let it go. It then doesn't count.
 	bad, steppedBack bool
+	// moving counts the renames and removals of its file that are under way. generation changes
+	// as each ends, and tells this copy from any other of the upload.
+	moving     uint8
+	generation uint32
 	// tried is when it was last picked to make way.
 	tried time.Time
 }
@@ -87,7 +93,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		rotted:   make(chan object.Version, queued),
 		sought:   make(chan object.Version, queued),
 		hashers:  make(chan struct{}, maxHashing),
-		changing: make(chan struct{}, 1),
+		changing: newTurn(),
 		findings: map[object.UploadID][]finding{},
 		copies:   map[object.UploadID]*keptCopy{},
 	}
@@ -138,6 +144,7 @@ func parseKeptName(name string) (upload object.UploadID, c keptCopy, ok bool) {
 // label puts a place in the name of a copy that has none.
 func (s *Shelf) label(upload object.UploadID, place ledger.Place) (isRenamed bool) {
 	defer s.lockFiles()()
+	defer s.beginMove(upload)()
 	c, found := s.look(upload)
 	labelled := keptCopy{size: c.size, place: place}
 	isRenamed = found && c.place.HistoryID == 0 && place.HistoryID != 0 && s.disk.Rename(c.path(upload), labelled.path(upload)) == nil
@@ -231,9 +238,40 @@ func (s *Shelf) versions() (versions []object.Version) {
 // room is how many more bytes could be kept. What a rule erased makes way for those.
 func (s *Shelf) room() int64 { return s.trashSize() + s.budget.KeptRoom() }
 
-func (s *Shelf) lockFiles() (unlock func()) {
-	s.changing <- struct{}{}
-	return func() { <-s.changing }
+// A turn is a lock that is held across I/O. Unlike a mutex, it lets a simulation's time pass.
+type turn chan struct{}
+
+func newTurn() turn { return make(turn, 1) }
+
+func (t turn) take() (end func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}
+
+func (s *Shelf) lockFiles() (unlock func()) { return s.changing.take() }
+
+// beginMove says that a copy's file is about to be renamed or removed, so that a reader who then
+// misses it doesn't take that for rot.
+func (s *Shelf) beginMove(upload object.UploadID) (end func()) {
+	var moved *keptCopy
+	s.edit(upload, func(c *keptCopy) {
+		moved = c
+		c.moving++
+	})
+	if moved == nil {
+		return func() {}
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		moved.moving--
+		moved.generation = s.nextGenerationLocked()
+	}
+}
+
+func (s *Shelf) nextGenerationLocked() uint32 {
+	s.generations++
+	return s.generations
 }
 
 // remove deletes an upload's copy, if there is one, and returns the room that this frees.
@@ -265,6 +303,7 @@ func (s *Shelf) renew(upload object.UploadID) {
 }
 
 func (s *Shelf) removeLocked(upload object.UploadID) (freed int64) {
+	defer s.beginMove(upload)()
 	c, found := s.look(upload)
 	if !found || !s.removeFile(c.path(upload)) {
 		return 0

@@ -28,7 +28,7 @@ func TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherTrustedHoldersDie(t *t
 				n.Crash(trustedHolders[2])
 			}
 		})
-		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), roomy)
+		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
 		if removed.Load() == 0 || removed.Load() > 4 {
 			t.Errorf("it deleted %d copies", removed.Load())
 		}

@@ -139,6 +139,7 @@ func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rena
 
 func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, rename renamer) (*keptCopy, error) {
 	defer s.lockFiles()()
+	defer s.beginMove(rec.Upload)()
 	named, found := s.look(rec.Upload)
 	if !found {
 		named = keptCopy{size: rec.Size, place: place, bad: true}
@@ -152,6 +153,7 @@ func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, ren
 	c := s.copies[rec.Upload]
 	if c == nil {
 		c = &named
+		c.generation = s.nextGenerationLocked()
 		s.copies[rec.Upload] = c
 		charged -= s.budget.Footprint(rec.Size)
 	}

@@ -26,10 +26,6 @@ const (
 	noteSuffix = ".txt"
 	// noteBytes is the most that a note has, and what it is charged.
 	noteBytes = store.BlockBytes
-	// TrashLifetime is how long they stay in the trash, by the ledger's time, if nothing needs their room.
-	TrashLifetime = 30 * 24 * time.Hour
-	// ShortageGrace is how long they may have more than their share. It is time to empty a file system, or to correct a mistyped limit.
-	ShortageGrace = time.Hour
 )
 
 type trashFile struct {
@@ -96,6 +92,7 @@ func (s *Shelf) hasTrash(upload object.UploadID) bool { return s.conditionOf(upl
 // moveCopyToTrash moves a kept copy under released/, if there is one. was has only its Upload, if the record is not known.
 func (s *Shelf) moveCopyToTrash(was object.Record, nowMs int64) {
 	defer s.lockFiles()()
+	defer s.beginMove(was.Upload)()
 	c, found := s.look(was.Upload)
 	h := trashFile{upload: was.Upload, size: c.size, sinceMs: nowMs}
 	rename := func(to string) error { return s.disk.Rename(c.path(was.Upload), to) }
@@ -224,96 +221,4 @@ func (s *Shelf) syncNotes() {
 	_ = syncs.Wait() // the bytes are worth holding without them
 }
 
-// A trashShare is what shareWithDemand remembers: when trash files were last within their share, and the bytes that they then had.
-type trashShare struct {
-	at    time.Time
-	bytes int64
-}
-
-// shareWithDemand limits the trash to half of the room that is to spare. A live stream would otherwise take it all from demand copies.
-// When that room shrinks they stop growing at once, but give way only once the shortage has lasted.
-func (s *Shelf) shareWithDemand(last *trashShare) {
-	var share, allowed int64
-	s.dropTrash(func(room store.SettledRoom) int64 {
-		share = (s.trashSize() + room.Kept) / 2
-		allowed = share
-		if time.Since(last.at) < ShortageGrace {
-			allowed = max(share, last.bytes)
-		}
-		return s.trashSize() - allowed
-	})
-	if left := min(s.trashSize(), allowed); left <= share {
-		*last = trashShare{at: time.Now(), bytes: left}
-	}
-}
-
 func (s *Shelf) trashSize() int64 { return s.budget.Trash() }
-
-// dropTrash deletes the oldest until a shortage is made up, and returns the bytes that it has freed. Nothing else deletes them for room.
-// The shortage is worked out from the settled room, since an open upload may yet be aborted.
-func (s *Shelf) dropTrash(shortageIn func(store.SettledRoom) int64) (freed int64) {
-	need := shortageIn(s.budget.SettledRoom())
-	for freed < need && s.budget.IsExact() {
-		bytes := s.dropOldestIf(func(trashFile) bool { return true })
-		if bytes == 0 {
-			break
-		}
-		freed += bytes
-	}
-	return freed
-}
-
-// dropOldestIf returns the room that it has freed.
-func (s *Shelf) dropOldestIf(isDue func(trashFile) bool) (freed int64) {
-	defer s.lockFiles()()
-	s.mu.Lock()
-	trash := s.trash
-	s.mu.Unlock()
-	if len(trash) == 0 || !isDue(trash[0]) {
-		return 0
-	}
-	return s.dropTrashAt(0, trash[0])
-}
-
-// dropTrashOf deletes those of an upload's trash files that are in a condition, or a worse one.
-func (s *Shelf) dropTrashOf(upload object.UploadID, upTo condition) {
-	if !s.hasTrash(upload) {
-		return
-	}
-	defer s.lockFiles()()
-	s.mu.Lock()
-	findings := slices.Clone(s.findings[upload])
-	s.mu.Unlock()
-	for _, f := range findings {
-		if f.condition > upTo {
-			continue
-		}
-		s.mu.Lock()
-		trash := s.trash
-		s.mu.Unlock()
-		place := slices.IndexFunc(trash, func(h trashFile) bool { return h.upload == upload && h.isSubjectOf(f) })
-		s.dropTrashAt(place, trash[place])
-	}
-}
-
-// dropTrashAt needs the files locked.
-func (s *Shelf) dropTrashAt(place int, h trashFile) (freed int64) {
-	if !s.removeFile(h.path()) || !s.removeFile(h.path()+noteSuffix) {
-		return 0
-	}
-	freed = s.chargeOf(h)
-	s.budget.AddKept(-freed)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if place == 0 {
-		s.trash = s.trash[1:]
-	} else {
-		s.trash = slices.Delete(s.trash, place, place+1)
-	}
-	s.findings[h.upload] = slices.DeleteFunc(s.findings[h.upload], h.isSubjectOf)
-	if len(s.findings[h.upload]) == 0 {
-		delete(s.findings, h.upload)
-	}
-	s.budget.MarkTrash(-freed)
-	return freed
-}

@@ -55,10 +55,14 @@ func (s *Shelf) conditionOf(upload object.UploadID) (best condition) {
 	return best
 }
 
-func (s *Shelf) trashFilesOf(upload object.UploadID) (files []trashFile) {
+// trashFilesOf lists those of an upload's files that are in a condition, or a worse one.
+func (s *Shelf) trashFilesOf(upload object.UploadID, upTo condition) (files []trashFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.findings[upload] {
+		if f.condition > upTo {
+			continue
+		}
 		since := s.trash[sort.Search(len(s.trash), func(i int) bool { return s.trash[i].sinceMs >= f.sinceMs }):]
 		files = append(files, since[slices.IndexFunc(since, func(h trashFile) bool { return h.upload == upload })])
 	}

@@ -64,7 +64,9 @@ type Config struct {
 	Rebuild func(context.Context, object.Record) error
 	// IsLettingGo reports whether this box's floor copy has stepped back.
 	IsLettingGo func(object.Version) bool
-	Log         *slog.Logger
+	// Unrecorded gives the bytes of the floor files that have no record, if that is known.
+	Unrecorded func() (bytes int64, isKnown bool)
+	Log        *slog.Logger
 }
 
 // A TrustedHolder is one box's part in keeping. It implements repair.Keepers.
@@ -92,6 +94,10 @@ type TrustedHolder struct {
 	catches  catches
 	erasures erasures
 	arrivals arrivals
+
+	// trimming guards trashRule, and is held until its verdict has been carried out.
+	trimming  turn
+	trashRule custody.TrashRule
 }
 
 // New makes a Trusted holder. Call it before the network and the ledger run, and before repair.New, so that it hears first of an erasure.
@@ -106,6 +112,8 @@ func New(cfg Config) *TrustedHolder {
 	}
 	k.peers.of = map[roster.Box]peerState{}
 	k.arrivals.wake = make(chan struct{}, 1)
+	k.trimming = newTurn()
+	k.trashRule = custody.NewTrashRule(time.Now())
 	k.reproving = make(chan struct{}, 1)
 	k.work.init()
 	k.audits.init()
@@ -139,7 +147,7 @@ func (k *TrustedHolder) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
-		k.spreadTrashToTwoSites, k.scrubTrash, k.displaceTrash, k.followCatches, k.rebuildWithNoLeader,
+		k.spreadTrashToTwoSites, k.scrubTrash, k.followArrivals, k.followRemovals, k.followCatches, k.rebuildWithNoLeader,
 	} {
 		parts.Go(func() { part(ctx) })
 	}
@@ -227,9 +235,6 @@ func (k *TrustedHolder) observe(c ledger.Change) {
 }
 
 func (k *TrustedHolder) notePublish(rec object.Record) {
-	if slices.Contains(rec.Holders, k.self.Box) {
-		k.NoteCopy(rec)
-	}
 	if k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster()) && !k.namesSuffice(rec.Holders) {
 		k.lookSoon(rec.Version, justPublished)
 	}
@@ -262,6 +267,7 @@ func (k *TrustedHolder) hasLeftTheCatalogue(rec object.Record) bool {
 type Status struct {
 	// Copies is how many kept copies the box has, and Trash how many files under released/.
 	Copies, Trash int
+	TrashBytes    int64
 	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
 	// Each trusted holder counts its own share of the catalogue, so the network's figure is their sum.
 	Unkept, Bare int
@@ -278,7 +284,7 @@ func (k *TrustedHolder) Status() Status {
 	if k.shelf == nil {
 		return Status{}
 	}
-	s := Status{Rebuilt: k.rebuilt.Load()}
+	s := Status{Rebuilt: k.rebuilt.Load(), TrashBytes: k.shelf.trashSize()}
 	s.Distrusted = slices.Sorted(maps.Keys(k.catches.all()))
 	s.RoomBytes = max(0, k.room())
 	s.CapacityBytes = k.self.DiskBytes - k.membership().demandRoom

@@ -78,9 +78,15 @@ func (k *TrustedHolder) eraseLate(rec object.Record) {
 	k.erasures.kept = append(k.erasures.kept, erasure{rec: rec, isInTrash: isInTrash})
 }
 
-// isWorthTrashing is false of what can be had again: a compressed variant, and an origin's object.
+// isWorthTrashing is false of what can be had again: a compressed variant, or a fetched object.
 func (k *TrustedHolder) isWorthTrashing(was object.Record) bool {
-	return k.shelf != nil && was.Origin == nil && !was.Upload.IsEncoded()
+	return k.shelf != nil && !was.Upload.IsEncoded() && !k.canFetchAgain(was)
+}
+
+// canFetchAgain reports whether a version came from an origin, and its bucket still has one.
+// Once that is taken away, the network's copies may be all that there are.
+func (k *TrustedHolder) canFetchAgain(rec object.Record) bool {
+	return rec.Origin != nil && k.cfg.Ledger.Bucket(rec.Name.Bucket()).Origin != ""
 }
 
 // ledgerMs is the ledger's own time, which no one box's clock can move.
@@ -111,16 +117,12 @@ func (k *TrustedHolder) collect() {
 
 // tidy frees what has been erased or been in the trash long enough, or is trash in room that demand copies should have.
 func (k *TrustedHolder) tidy(ctx context.Context) {
-	hasServed := func(h trashFile) bool { return k.cfg.Ledger.Age(object.Record{ElapsedMs: h.sinceMs}) >= TrashLifetime }
-	share := trashShare{at: time.Now(), bytes: k.shelf.trashSize()}
 	for sleep.Tick(ctx, tick) {
 		k.collect()
 		k.shelf.syncNotes()
 		k.shelf.removeLeftovers()
-		for k.shelf.dropOldestIf(hasServed) > 0 {
-		}
 		k.membership()
-		k.shelf.shareWithDemand(&share)
+		k.trimTrash(0)
 		for len(k.shelf.rotted) > 0 {
 			v := <-k.shelf.rotted
 			k.cfg.Log.Warn("a kept copy is corrupt, and will be replaced", "version", v)

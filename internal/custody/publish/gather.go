@@ -261,5 +261,5 @@ func (u *upload) adviceOnRoom() string {
 		return "erase old versions, or add disks"
 	}
 	boxes := slices.Compact(slices.Sorted(slices.Values(u.fullOfTrash)))
-	return fmt.Sprintf("on %v the room is taken by files that are held since a rule erased them; on all of those boxes %s, then restart them one at a time", boxes, store.TrashAdvice)
+	return fmt.Sprintf("on %v the room is taken by files that are held since a rule erased them; on all of those boxes %s", boxes, store.TrashAdvice)
 }

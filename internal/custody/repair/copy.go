@@ -111,7 +111,6 @@ func (rp *Repairer) makeCopy(ctx context.Context, rec object.Record, s source, t
 		return errErased
 	}
 	rp.counts.adopted.Add(1)
-	rp.cfg.TrustedHolders.NoteCopy(rec)
 	rp.losses.forget(rec.Version)
 	rp.observeRecord(present, false)
 	return nil
@@ -124,7 +123,7 @@ func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.La
 	if noRoom && rp.patch(rec) {
 		return nil
 	}
-	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec)) {
+	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec, s, t)) {
 		stage, err = rp.cfg.Floor.Stage(rec.Size)
 	}
 	if err != nil {
@@ -197,8 +196,13 @@ func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sourc
 }
 
 // freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.
-func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record) bool {
+func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record, s source, t terms) bool {
+	rehearse := func() error {
+		pulling, w, end := rp.beginTransfer(rec.Version, io.Discard)
+		defer end()
+		return s.pull(pulling, rec, s.from, t.isUrgent(), w)
+	}
 	usage := rp.cfg.Floor.Usage()
 	bytes := rp.cfg.Floor.Footprint(rec.Size)
-	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, bytes)
+	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, bytes, rehearse)
 }

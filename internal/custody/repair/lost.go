@@ -260,7 +260,7 @@ type Census interface {
 	ReadElsewhere(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]roster.Box
 }
 
-// LastCopies counts the versions that would be lost with a box, whether its copies are named, announced, kept or orphans.
+// LastCopies counts the versions that would be lost with a box, whether its copies are named, announced, kept, orphans or trash.
 // Another box's copy counts only if it has been read again, and that box still has it afterwards. So this may take as long as reading
 // all that the box holds. Holders die and restart meanwhile, so what is left in doubt is read again for as long as that gets less.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error) {
@@ -270,7 +270,8 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 		lost, err := rp.takeStockOf(ctx, &in)
 		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
 			orphans, unsure := rp.orphansOf(ctx, box)
-			return lost + len(in.unread) + orphans, cmp.Or(err, unsure)
+			trash, uncounted := rp.cfg.TrustedHolders.LastTrash(ctx, box)
+			return lost + len(in.unread) + orphans + trash, cmp.Or(err, unsure, uncounted)
 		}
 		before = len(in.unread)
 	}

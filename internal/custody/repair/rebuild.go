@@ -25,8 +25,11 @@ type TrustedHolders interface {
 	UnverifiedChunk(rec object.Record, index int) ([]byte, error)
 	Promote(rec object.Record, as store.Label, intent []byte) error
 	// MakeWay tries to free so many bytes of kept copies, and reports whether it has freed any.
-	MakeWay(ctx context.Context, bytes int64) bool
-	// NoteCopy is told of each copy that has been made. It does not block.
+	// Trash goes only once rehearse has fetched and checked all of the copy that needs its room.
+	MakeWay(ctx context.Context, bytes int64, rehearse func() error) bool
+	// LastTrash counts the files that a rule erased, and that would be lost with a box.
+	LastTrash(context.Context, roster.Box) (int, error)
+	// NoteCopy is told of each new floor file, once it has a record. It does not block.
 	NoteCopy(object.Record)
 	// ReportLost is given versions of which no floor copy can be found. It does not block.
 	ReportLost([]object.Record)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -29,7 +30,8 @@ type Budget struct {
 	// trash is the part of the kept bytes that a rule has released.
 	trash int64
 	// pending is the part of the floor's and the kept bytes that is still on its way in.
-	pending int64
+	pending           int64
+	refusedForTrashAt time.Time
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -93,6 +95,7 @@ func (b *Budget) ReserveFloor(n int64) error {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)
 	}
 	if lacking > 0 {
+		b.refusedForTrashAt = time.Now()
 		return ErrTrashInTheWay
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.

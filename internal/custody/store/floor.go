@@ -142,6 +142,9 @@ func (f *Floor) Label(upload object.UploadID) (Label, bool) {
 	return Label{}, false
 }
 
+// Charge is what an upload's file takes of the budget, or zero if it has none.
+func (f *Floor) Charge(upload object.UploadID) int64 { return f.find(upload).charged() }
+
 // Count is how many files there are.
 func (f *Floor) Count() int { return f.index.countFiles() }
 
@@ -190,6 +193,9 @@ func (f *Floor) RemoveOne(upload object.UploadID) error { return f.giveUp(upload
 // giveUp takes an upload's file out of the floor, if dispose can do away with it. A twin takes its place, if there is one.
 func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()
+	bytes := f.Charge(upload)
+	f.budget.MarkPending(bytes)
+	defer f.budget.MarkPending(-bytes)
 	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
 	c := f.swap(upload, file{})
 	if !c.exists() {

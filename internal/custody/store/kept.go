@@ -1,6 +1,10 @@
 package store
 
-import "harborline.example/tidewater/internal/object"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
 
 // A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks after. They may have
 // whatever the floor leaves, less a room that is set aside for demand copies.
@@ -50,11 +54,18 @@ func (b *Budget) AddKept(n int64) {
 	b.usage.Kept += n
 }
 
-// TrashAdvice is the way out for an upload that needs the room of trash files. Either takes a restart.
-const TrashAdvice = "raise --disk-mb or move files out of released/ in the data folder"
+// TrashAdvice is the way out for an upload that needs the room of trash files.
+const TrashAdvice = "move files out of released/ in the data folder, or restart with a larger --disk-mb"
 
 // ErrTrashInTheWay refuses bytes that would fit but for trash files. An upload may yet fail, so none is deleted for it.
-var ErrTrashInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule erased them: %s, then restart the box", TrashAdvice)
+var ErrTrashInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule erased them: %s", TrashAdvice)
+
+// RefusedForTrashAt is when ErrTrashInTheWay was last given.
+func (b *Budget) RefusedForTrashAt() time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.refusedForTrashAt
+}
 
 // MarkTrash says that n more of the kept bytes, or fewer if it is negative, are trash files: versions that a rule has erased.
 func (b *Budget) MarkTrash(n int64) {

@@ -1,7 +1,8 @@
 package store
 
-// Bytes on their way in are pending: an open upload's, or a copy's that is not yet whole. They take room like any others,
-// but may yet give it back, so nothing that can't be had again should be deleted on their account.
+// Bytes on their way in or out are pending: an open upload's, a copy's that is not yet whole, or a
+// file's that is being removed. They take room like any others, but may yet give it back, so
+// nothing that can't be had again should be deleted on their account.
 
 // MarkPending says that n more of the reserved bytes, or fewer if it is negative, are pending.
 // Mark them before reserving them and unmark them after releasing them, so that they never seem settled.
@@ -27,16 +28,18 @@ func (b *Budget) ReleasePending(n int64) {
 	b.MarkPending(-n)
 }
 
-// SettledRoom is the room, in bytes, that there would be if all that is pending were given up.
-type SettledRoom struct {
-	// Floor is what a floor copy could take, and Kept is as KeptRoom. Either may be negative.
-	Floor, Kept int64
+// Shares is a Budget's Usage in more detail, in bytes.
+type Shares struct {
+	Usage
+	// Trash is part of Kept, and Pending part of Floor and Kept.
+	Trash, Pending int64
+	// DemandRoom is what no kept copy may take for good.
+	DemandRoom int64
 }
 
-// SettledRoom reports that at one moment.
-func (b *Budget) SettledRoom() SettledRoom {
+// Shares reports those at one moment.
+func (b *Budget) Shares() Shares {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	free := b.usage.Limit - b.usage.Floor - b.usage.Kept + b.pending
-	return SettledRoom{Floor: free, Kept: max(free-b.demandRoomLocked(), -b.usage.Kept)}
+	return Shares{Usage: b.usage, Trash: b.trash, Pending: b.pending, DemandRoom: b.demandRoomLocked()}
 }

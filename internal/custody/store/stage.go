@@ -212,8 +212,8 @@ func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Has
 	}
 	s.path = ""
 	s.reserved -= c.charged()
-	f.budget.MarkPending(-c.charged())
 	err = f.enter(c)
+	f.budget.MarkPending(-c.charged()) // only now that the hook has heard of the file
 	f.rememberHashes(c.upload, hashes, root)
 	return err
 }

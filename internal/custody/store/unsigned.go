@@ -71,7 +71,11 @@ func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMove
 	if old := f.find(as.Upload); old.exists() {
 		c.setLabel(old.label())
 	}
-	if err := f.moveIn(path, c); err != nil {
+	err = f.moveIn(path, c)
+	if errors.Is(err, fs.ErrNotExist) { // its owner has removed it meanwhile, so the disk is sound
+		return false, err
+	}
+	if err != nil {
 		return false, f.faults.note(err)
 	}
 	f.budget.addFloor(c.charged())

@@ -45,9 +45,13 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 	if h.DiskFault != "" {
 		note(sickDisk, 0, "sick disk", "It says: %.*s.", longestQuote, h.DiskFault)
 	}
-	if h.FloorBytes > 0 && float64(h.FloorBytes) >= fullShare*float64(h.DiskBytes) {
-		share := float64(h.FloorBytes) / float64(max(h.DiskBytes, h.FloorBytes))
-		note(full, share, "full", "Floor copies take %.0f%% of its disk, so it can keep little near its readers.", 100*share)
+	if taken := h.FloorBytes + h.TrashBytes; taken > 0 && float64(taken) >= fullShare*float64(h.DiskBytes) {
+		share := float64(taken) / float64(max(h.DiskBytes, taken))
+		what := "Floor copies"
+		if h.TrashBytes > 0 {
+			what = "Floor copies and the trash"
+		}
+		note(full, share, "full", "%s take %.0f%% of its disk, so it can keep little near its readers.", what, 100*share)
 	}
 	if h.Orphans > 0 {
 		note(orphans, float64(h.Orphans), "orphaned files", "It keeps %s that the ledger has no record of.", count(h.Orphans, "floor copy", "floor copies"))

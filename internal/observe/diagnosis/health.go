@@ -17,6 +17,8 @@ type Health struct {
 	DemandBytes int64 `cbor:"6,keyasint" json:"demand_bytes"`
 	// KeptBytes is what a trusted box keeps outside the floor, for now or after a rule has erased it.
 	KeptBytes int64 `cbor:"80,keyasint,omitempty" json:"kept_bytes,omitempty"`
+	// TrashBytes is the part of that which a rule has erased.
+	TrashBytes int64 `cbor:"87,keyasint,omitempty" json:"trash_bytes,omitempty"`
 	// KeptRoomBytes is how much more it could keep, of the KeptCapacityBytes that its floor and kept copies may have.
 	KeptRoomBytes     int64 `cbor:"84,keyasint,omitempty" json:"kept_room_bytes,omitempty"`
 	KeptCapacityBytes int64 `cbor:"85,keyasint,omitempty" json:"kept_capacity_bytes,omitempty"`
