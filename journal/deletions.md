@@ -16,7 +16,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `store.Patch` | Chunks of a damaged copy. | Each fails its hash or can't be read, and the new bytes pass it. |
 | `store.removeTwins` | Other files of one upload. | One has just hashed right, or a row above is deleting the upload. A file that is moved out leaves its twins. |
 | `store.Relabel`, `takeIn` | A file's name, and format 3's emptied folders and notes. | Renames. The notes were first copied to sidecars. |
-| `store.ReplaceIntent`, `NoteName`, `keepHashes`, `TakeIn`, a seal | A sidecar, for a later one. | The later has the earlier's other parts, or comes with new bytes. A new intent is a trusted box's word. |
+| `store.NoteName`, `keepHashes`, `TakeIn`, a seal | A sidecar, for a later one. | The later has the earlier's other parts, or comes with new bytes. |
 | `store.giveUp`, `Forget` | The sidecar of a file that leaves the floor or is missing, and so its name. | The record has the name. |
 | `store.unstage`, `clearStaging` | Staged bytes. | They were never sealed, so nothing counted on them. |
 | `store.evacuate` | A segment of the sidecar log. | All of it was read, and its live sidecars that pass their checksums were appended to the log first. |

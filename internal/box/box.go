@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
-	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/steer"
@@ -62,7 +61,6 @@ type box struct {
 	volume          *store.Dir
 	census          *census.Census
 	publisher       api.Publisher
-	linker          publish.Linker
 	compressor      api.Publisher // is the publisher, with compressed variants
 	origins         *origin.Reader
 	services        *service.Services

@@ -33,7 +33,6 @@ func (b *box) wireCopies() (err error) {
 	b.delivery = copies.Delivery
 	b.trustedHolder = copies.TrustedHolder
 	b.publisher = copies.Publisher
-	b.linker = copies.Linker
 	b.census = copies.Census
 	b.repairer = copies.Repairer
 	b.drainer = copies.Drainer

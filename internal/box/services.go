@@ -30,7 +30,7 @@ func (b *box) wireServices() error {
 		Network: b.mark,
 		Key:     b.credentials.Secret(),
 		Transactions: transact.New(transact.Config{
-			Ledger:     b.linker,
+			Ledger:     b.ledger,
 			Publisher:  b.publisher,
 			ReadStaged: b.readStaged,
 			Key:        b.credentials.Secret(),

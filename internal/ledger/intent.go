@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"harborline.example/tidewater/internal/object"
@@ -16,6 +17,8 @@ type Intent struct {
 	// Record describes the bytes. It has a Version only if it had been committed when this was signed.
 	Record object.Record `cbor:"1,keyasint"`
 	Ticket Ticket        `cbor:"2,keyasint"`
+	// UploadedUnixMs is when the bytes came. It dates them in lost+found, and orders nothing.
+	UploadedUnixMs int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Provenance is where the intent was signed.
@@ -25,7 +28,8 @@ func (i Intent) Provenance() Provenance {
 
 // SignIntent gives the signed form of an intent. It fails on an ordinary box.
 func (l *Ledger) SignIntent(r object.Record, t Ticket) ([]byte, error) {
-	body := wire.Encode(Intent{Ticket: t, Record: object.Record{
+	uploadedMs := cmp.Or(r.PublishedUnixMs, l.Now().UnixMilli())
+	body := wire.Encode(Intent{Ticket: t, UploadedUnixMs: uploadedMs, Record: object.Record{
 		Name:        r.Name,
 		Version:     r.Version,
 		Size:        r.Size,

@@ -119,6 +119,7 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 	for _, o := range orphans {
 		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
 			r := intent.Record
+			r.PublishedUnixMs = intent.UploadedUnixMs
 			mayHaveDiffered := l.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
 			disputed[r.Upload] = o.Disputed && mayHaveDiffered && mayTakeWord(r.Size)
 			folder := ""
@@ -141,7 +142,7 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 		}
 		c.Record.Version = 0
 		c.Record.Holders = []roster.Box{holder.Box}
-		c.Record.PublishedUnixMs = l.Now().UnixMilli()
+		c.Record.PublishedUnixMs = cmp.Or(c.Record.PublishedUnixMs, l.Now().UnixMilli())
 		if c.TicketUntil >= tick {
 			c.Until = min(c.Until, c.TicketUntil)
 		}

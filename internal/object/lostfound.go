@@ -21,7 +21,8 @@ func CheckOwnBucket(bucket string) error {
 	return nil
 }
 
-// LostFoundName is "lost+found/PATH@POSITION-ID": what an upload was meant for, where it was in its own history, and the end of its id.
+// LostFoundName is "lost+found/PATH@POSITION-ID": what an upload was meant for, how far its
+// publisher's ledger had got, and the end of its id. The position does not order a name's uploads.
 func LostFoundName(path string, position Version, upload UploadID) Name {
 	const idBytes = 4
 	name := fmt.Sprintf("%s/%s@%d-%x", LostFound, path, position, upload[len(upload)-idBytes:])

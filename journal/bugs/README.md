@@ -37,7 +37,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
-| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | a file that was staged before the backup counts from its upload | `TestADeploysFileComesAfterAPutThoughOnlyItsUploadIsInTheRecoveredHistory` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
 | [odd-cookie-jar-goes-backwards](odd-cookie-jar-goes-backwards.md) | a jar that keeps fewer cookies than it should can go backwards after a burst | `TestAnOddJarForgetsNothingAfterABurst` |
 | [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own | `TestABoxOnTheOldBuildAcknowledgesNothingThatTheUpgradedVotersRefuse` |
@@ -51,7 +50,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
 | [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas` |
 | [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of | `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` |
-| [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid | see its file |
 | [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload | `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` |
 | [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
@@ -86,10 +84,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
 | [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
+| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
 | [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
 | [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
 | [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |
 | [revocations-take-the-last-trash](revocations-take-the-last-trash.md) | two quick revocations could take both copies of a trash file |
+| [rollback-in-mid-upgrade-refuses-publishes](rollback-in-mid-upgrade-refuses-publishes.md) | a message for `lost+found`'s order could turn a publish into a 503 |
+| [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid |
 | [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
 
 ## Ended with format 5

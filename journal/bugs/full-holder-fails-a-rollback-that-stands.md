@@ -11,3 +11,5 @@
 **Test.** `TestARollbackThatStandsIsAcknowledgedThoughAHolderCannotBeGivenItsOrder`.
 
 **Cost.** A holder that missed it may put the file out of order in `lost+found`, as every holder did before.
+
+**Since then** the order has been [withdrawn](lost-and-found-misorders-a-deploy-that-a-backup-split.md), with this fix and its tests.

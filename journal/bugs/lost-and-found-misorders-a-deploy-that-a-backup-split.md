@@ -7,9 +7,11 @@
 **Cause.** The file has a record, so no holder offers it. The recovery's own entry names it, and knows only when it was staged.
 The order is also wrong if a holder that missed the later ticket is the first to offer its file. No test shows that.
 
-**Open.** The holders now have the later ticket, and that did not help. It would take a new kind of entry, by which they have the name changed. Asking the client to upload
-an overtaken file again would keep a deploy from ever ending while one of its names is being put.
+**Not tried.** A new kind of entry, by which holders have the name changed, would have mended only this half.
 
-**Test.** `TestADeploysFileComesAfterAPutThoughOnlyItsUploadIsInTheRecoveredHistory` is expected to fail.
+**Withdrawn.** The order can't be known: commits, rollbacks and deletions are in the ledger that was given up, and a holder that is away misses any later word.
+So `lost+found` no longer claims one, and no holder is sent a second ticket. Each file has the date of its upload, where it had that of its adoption.
 
-**Cost.** None.
+**Test.** `TestLostAndFoundHasAPutAndADeploysFileEachWithTheDateOfItsUpload`.
+
+**Cost.** An operator chooses among a name's files by their dates and bytes.

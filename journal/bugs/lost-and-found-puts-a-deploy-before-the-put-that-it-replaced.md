@@ -12,3 +12,5 @@ They are waited for [only for a second](full-holder-fails-a-rollback-that-stands
 **Test.** `TestADeploysFileComesAfterAPutThatWasMadeWhileItWaitedForItsRelease`, which now makes the release, on whole boxes, and `TestAFileThatARollbackBroughtBackComesLastInLostAndFound`.
 
 **Cost.** Two look-ups for each file. A round trip and a sync for each that was overtaken, as all that a rollback changes were.
+
+**Since then** the order has been [withdrawn](lost-and-found-misorders-a-deploy-that-a-backup-split.md), with this fix and its tests.

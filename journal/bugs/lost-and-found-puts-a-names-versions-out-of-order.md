@@ -11,3 +11,5 @@
 **Test.** `TestEachHoldersIntentPutsAVersionAfterTheOneThatWasAcknowledgedBeforeIt`.
 
 **Cost.** A round trip and a sync, only for a write that overlaps or closely follows another of its name. If a holder fails just then, the answer is 503, though the version stands.
+
+**Since then** the order has been [withdrawn](lost-and-found-misorders-a-deploy-that-a-backup-split.md), with this fix and its tests.

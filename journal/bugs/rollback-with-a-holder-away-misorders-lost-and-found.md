@@ -6,8 +6,4 @@
 
 **Cause.** That holder never got the later ticket, and was the first to offer its file.
 
-**Open.** This is the second half of [a bug that is open](lost-and-found-misorders-a-deploy-that-a-backup-split.md). Having the rollback wait for its holders was tried, and [failed rollbacks that stood](full-holder-fails-a-rollback-that-stands.md).
-
-**Test.** That bug's covers only its first half.
-
-**Cost.** None.
+**Withdrawn** with [the order itself](lost-and-found-misorders-a-deploy-that-a-backup-split.md). Having the rollback wait for its holders was tried, and [failed rollbacks that stood](full-holder-fails-a-rollback-that-stands.md).

@@ -46,7 +46,6 @@ type Copies struct {
 	Delivery      *delivery.Delivery
 	TrustedHolder *keep.TrustedHolder
 	Publisher     api.Publisher
-	Linker        publish.Linker
 	Census        *census.Census
 	Repairer      *repair.Repairer
 	Drainer       *drain.Drainer
@@ -117,7 +116,6 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 	})
 	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.TrustedHolder.Distrusts})
 	c.Publisher = c.TrustedHolder.Publisher(publisher)
-	c.Linker = publisher.Linker(cfg.Ledger)
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
 		Net:    cfg.Net,

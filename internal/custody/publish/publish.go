@@ -20,8 +20,6 @@ import (
 type Ledger interface {
 	Roster() *roster.Roster
 	AwaitFresh(context.Context) bool
-	Newest(object.Name) (object.Record, bool)
-	PlaceOf(object.Version) ledger.Place
 	Usage(bucket string) (usedBytes, quotaBytes int64)
 	SilentBoxes() []roster.Box
 	Copysets() []object.Copyset
@@ -118,15 +116,7 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 		go u.abortCommit(context.WithoutCancel(ctx)) // the record may yet commit, so the holders keep the bytes until the ledger says
 		err = &api.Unanswered{Err: err, Settle: u.settler()}
 	}
-	if err != nil {
-		return rec, err
-	}
-	err = u.reorder(context.WithoutCancel(ctx), rec)
-	if err != nil {
-		err = object.Refuse(object.NotNow, "version %d was recorded, but one of its holders then failed (%v); publish it again", rec.Version, err)
-		return rec, &api.Unanswered{Err: err, Settle: u.settler()}
-	}
-	return rec, nil
+	return rec, err
 }
 
 // awaitLeader keeps a box that can't commit from staging. The ledger's time stands

@@ -87,7 +87,7 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 		return nil, errTooLarge()
 	}
 	if p.Intent != nil {
-		return nil, r.floor.ReplaceIntent(p.Upload, p.Intent)
+		return nil, nil
 	}
 	began := time.Now()
 	r.passOn(p)

@@ -20,7 +20,7 @@ type piece struct {
 	Seal *seal `cbor:"5,keyasint,omitempty"`
 	// Take stands in for Bytes.
 	Take *take `cbor:"6,keyasint,omitempty"`
-	// Intent comes alone, after the seal, and replaces that one's.
+	// Intent is sent only by 0.3.0, after a commit. It is ignored, since a refusal would fail that.
 	Intent []byte `cbor:"7,keyasint,omitempty"`
 	// Label is set if Bytes have been ordered, and the holder is to pass them on in its site.
 	Label []byte `cbor:"98,keyasint,omitempty"`

@@ -55,14 +55,6 @@ func checkFrame(data []byte) (frame []byte, upload object.UploadID) {
 // Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its signature.
 func (f *Floor) Intent(upload object.UploadID) []byte { return f.sidecars.get(upload).Intent }
 
-// ReplaceIntent saves another intent for an upload's file, durably, if that is here.
-func (f *Floor) ReplaceIntent(upload object.UploadID, intent []byte) error {
-	return f.amendSidecar(upload, func(s *sidecar) bool {
-		s.Intent = intent
-		return true
-	})
-}
-
 // NoteName remembers what a file with no intent was published as.
 func (f *Floor) NoteName(upload object.UploadID, name object.Name) {
 	_ = f.amendSidecar(upload, func(s *sidecar) bool {
