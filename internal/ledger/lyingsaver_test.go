@@ -2,15 +2,14 @@ package ledger_test
 
 import (
 	"context"
-	"errors"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -25,20 +24,52 @@ func (n *network) claimEverySync(thief, leader roster.Box) (stop func()) {
 	return func() { n.Kill(thief) }
 }
 
-func TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount(t *testing.T) {
-	var symptom error
-	simulate(t, shape{sites: 4, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+// threeVotersAndSpares has two trusted boxes in each of three sites, and two ordinary ones elsewhere.
+var threeVotersAndSpares = shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}
+
+func TestNoOrdinaryBoxIsAnEntrysThirdDiskWhereTrustedBoxesAreToSpare(t *testing.T) {
+	simulate(t, shape{sites: 6, boxes: 1, trusted: func(site, _ int) bool { return site < 4 }}, func(n *network) {
 		leader := n.status().Leader
-		n.kill(without(n.status().Voters, leader)[0])
-		defer n.claimEverySync("s3-0", leader)()
-		_, err := n.at(leader).publish("maps/a", object.Condition{})
-		if err == nil {
-			symptom = errors.New("a write was acknowledged on two disks")
-		} else if !errors.Is(err, ledger.ErrUnsaved) {
-			n.Fatal(err)
+		others := without(n.status().Voters, leader)
+		n.kill(others[0])
+		n.within(5*time.Minute, "it loses its seat", func() bool { return len(n.status().Voters) == 3 })
+		n.publish(leader, "maps/a")
+		defer n.claimEverySync("s4-0", leader)()
+		defer n.claimEverySync("s5-0", leader)()
+		n.kill(others[1])
+		n.commitUnsaved(leader, "maps/b")
+	})
+}
+
+func TestATrustedBoxWithNoSeatIsAnEntrysThirdDiskBeforeAnyOrdinaryOne(t *testing.T) {
+	simulate(t, threeVotersAndSpares, func(n *network) {
+		leader := n.status().Leader
+		voters := n.status().Voters
+		var ordinaryAsked atomic.Bool
+		n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerSave && !n.members[to].Trusted {
+				ordinaryAsked.Store(true)
+			}
+			return true
+		})
+		n.kill(without(voters, leader)[0])
+		n.publish(leader, "maps/a")
+		if ordinaryAsked.Load() {
+			n.Errorf("with the voters %v, an ordinary box was asked", voters)
 		}
 	})
-	knownbug.Expect(t, "k10-stolen-box-says-it-has-synced", symptom)
+}
+
+func TestTheLossOfASiteWithHalfOfTheTrustedBoxesStopsNoWrite(t *testing.T) {
+	isTrusted := func(site, box int) bool { return site == 0 || site < 3 && box == 0 }
+	simulate(t, shape{sites: 3, boxes: 2, trusted: isTrusted}, func(n *network) {
+		n.kill("s0-1")
+		n.within(5*time.Minute, "it has no seat", func() bool { return !slices.Contains(n.status().Voters, "s0-1") })
+		n.settle(3)
+		n.kill("s0-0")
+		time.Sleep(20 * time.Second)
+		n.publish("s1-0", "maps/a")
+	})
 }
 
 func TestTwoOrdinaryBoxesStandInForAVoterThatIsDown(t *testing.T) {

@@ -39,7 +39,33 @@ func isFloor(members *roster.Roster, boxes []roster.Box) bool {
 	return count >= floorBoxes && len(sites) >= floorSites
 }
 
-// suffice reports whether some boxes, which may repeat, are a floor, with as many trusted ones as make a majority of the voters.
+// trustedNeeded is how many of an entry's disks must be trusted boxes'. Nothing proves a sync, so
+// that is all three wherever three would be left without any one site. Elsewhere it is as many as
+// make a majority of the voters, since one failure would otherwise stop every write.
+func trustedNeeded(members *roster.Roster, voters int) int {
+	staying := 0
+	inSite := 0
+	mostInASite := 0
+	var site roster.Site
+	for _, m := range members.Trusted() {
+		if m.Draining {
+			continue
+		}
+		if m.Site != site {
+			site = m.Site
+			inSite = 0
+		}
+		staying++
+		inSite++
+		mostInASite = max(mostInASite, inSite)
+	}
+	if staying-mostInASite >= floorBoxes {
+		return floorBoxes
+	}
+	return voters/2 + 1
+}
+
+// suffice reports whether some boxes, which may repeat, are a floor with enough trusted ones.
 func (s *savers) suffice(boxes []roster.Box) bool {
 	members := s.catalog.Roster()
 	trusted := 0
@@ -48,7 +74,8 @@ func (s *savers) suffice(boxes []roster.Box) bool {
 			trusted++
 		}
 	}
-	return trusted > len(s.catalog.Summary().VoterSet.Voters())/2 && isFloor(members, boxes)
+	voters := len(s.catalog.Summary().VoterSet.Voters())
+	return trusted >= trustedNeeded(members, voters) && isFloor(members, boxes)
 }
 
 // outlastALiar reports whether they suffice without any one ordinary box. Nothing proves a sync, and that box may be stolen.
@@ -65,12 +92,12 @@ func (s *savers) outlastALiar(boxes []roster.Box) bool {
 	return s.suffice(boxes)
 }
 
-// first lists the boxes that are asked at once: as few of the nearest voters as make a floor with this box and the leader, and one
-// to spare. If the voters are too few, the holders follow, which have just answered.
+// first lists the boxes that are asked at once: as few trusted ones as make a floor with this box
+// and the leader, and one to spare. If those are too few, the holders follow, which have just answered.
 func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
 	have := []roster.Box{s.net.Self().Box, leader}
 	known := len(have)
-	for _, box := range s.nearestVoters() {
+	for _, box := range s.nearestTrusted() {
 		if slices.Contains(have, box) {
 			continue
 		}
@@ -86,8 +113,21 @@ func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
 	return have[known:]
 }
 
-// nearestVoters leaves out those that are probably out of reach.
-func (s *savers) nearestVoters() []roster.Box {
+// nearestTrusted lists the voters, and then the other trusted boxes. It leaves out those that are
+// probably out of reach.
+func (s *savers) nearestTrusted() []roster.Box {
+	voters := s.catalog.Summary().VoterSet.Voters()
+	var spares []roster.Box
+	for _, m := range s.catalog.Roster().Trusted() {
+		if !slices.Contains(voters, m.Box) {
+			spares = append(spares, m.Box)
+		}
+	}
+	return append(s.nearestFirst(voters), s.nearestFirst(spares)...)
+}
+
+// nearestFirst sorts boxes in place, and leaves out those that are probably out of reach.
+func (s *savers) nearestFirst(boxes []roster.Box) []roster.Box {
 	members := s.catalog.Roster()
 	distance := func(box roster.Box) time.Duration {
 		m, _ := members.Lookup(box)
@@ -97,17 +137,17 @@ func (s *savers) nearestVoters() []roster.Box {
 		}
 		return rtt
 	}
-	voters := slices.DeleteFunc(s.catalog.Summary().VoterSet.Voters(), func(box roster.Box) bool { return s.net.Link(box).Suspect })
-	slices.SortStableFunc(voters, func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
-	return peer.SlowLast(s.net, voters)
+	boxes = slices.DeleteFunc(boxes, func(box roster.Box) bool { return s.net.Link(box).Suspect })
+	slices.SortStableFunc(boxes, func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
+	return peer.SlowLast(s.net, boxes)
 }
 
-// candidates lists all the boxes that may be asked, best first. Any will do, so after the voters and the holders they are drawn
+// candidates lists all the boxes that may be asked, best first. After the trusted ones and the holders they are drawn
 // from sites at random, and those that are slow or probably out of reach come last.
 func (s *savers) candidates(leader roster.Box, holders []roster.Box) []roster.Box {
 	members := s.catalog.Roster()
 	known := []roster.Box{s.net.Self().Box, leader}
-	likely := append(s.nearestVoters(), holders...)
+	likely := append(s.nearestTrusted(), holders...)
 	var suspects []roster.Box
 	for _, site := range sample(members.Sites(), saverSites) {
 		taken := 0

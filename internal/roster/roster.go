@@ -40,6 +40,7 @@ type Roster struct {
 	index   map[Box]int
 	sites   []Site
 	bySite  map[Site][]Member
+	trusted []Member
 
 	venues    map[Site]Venue
 	unmetered []Member
@@ -80,6 +81,9 @@ func fromSorted(members []Member, venues map[Site]Venue) *Roster {
 	first := 0
 	for i, m := range members {
 		r.index[m.Box] = i
+		if m.Trusted {
+			r.trusted = append(r.trusted, m)
+		}
 		if i+1 == len(members) || members[i+1].Site != m.Site {
 			r.sites = append(r.sites, m.Site)
 			r.bySite[m.Site] = members[first : i+1 : i+1]
@@ -91,6 +95,9 @@ func fromSorted(members []Member, venues map[Site]Venue) *Roster {
 
 // Members lists every box, by site and then by name.
 func (r *Roster) Members() []Member { return r.members }
+
+// Trusted lists the trusted boxes, in the order of Members.
+func (r *Roster) Trusted() []Member { return r.trusted }
 
 // Sites lists every site, by name.
 func (r *Roster) Sites() []Site { return r.sites }

@@ -1,8 +1,11 @@
 package tools
 
 import (
+	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/url"
 	"testing"
 	"time"
 
@@ -73,6 +76,54 @@ func TestWritesAbandonedAtAPausedOrCutOffBoxUndoNoLaterOnesAtAnother(t *testing.
 		harness.Must(t, slow.Admin("/v1/buckets", &buckets))
 		if fallback := buckets[fault.bucket].Fallback; fallback != "new" {
 			t.Errorf("the fallback of bucket %s is %q", fault.bucket, fallback)
+		}
+	}
+}
+
+// abandonBehindALingerer has three clients write a name at a box. The first to connect sends last,
+// and hangs up a moment after its turn has come. The second hangs up at once, and only then does the
+// third begin, and wait for its answer.
+func abandonBehindALingerer(t *testing.T, b *harness.Box, name string, linger time.Duration) {
+	address, err := url.Parse(b.URL)
+	harness.Must(t, err)
+	lingerer, err := net.Dial("tcp", address.Host)
+	harness.Must(t, err)
+	defer lingerer.Close()
+	put := func(body string) *net.TCPConn {
+		conn := open(t, "PUT", b.URL+"/"+name, b.Token, len(body))
+		io.WriteString(conn, body)
+		time.Sleep(10 * time.Millisecond)
+		return conn
+	}
+	for range 3 { // so that there is a line
+		put("earlier")
+	}
+	put("abandoned").Close()
+	confirmed := put("confirmed")
+	fmt.Fprintf(lingerer, "PUT /%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: 4\r\n\r\nlast", name, address.Host, b.Token)
+	if status := harness.StatusOn(t, confirmed); status != http.StatusCreated {
+		t.Fatalf("%s: a write whose client waited got %d", name, status)
+	}
+	time.Sleep(linger)
+}
+
+func TestAnAbandonedWriteDoesNotPassAConfirmedOneBehindAnEarlierUnansweredOne(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, 5, 1)
+	var status struct{ Leader string }
+	harness.Must(t, n.Boxes[0].Admin("/v1/status", &status))
+	var names []string
+	for _, b := range n.Where(func(b *harness.Box) bool { return b.Name != status.Leader }) {
+		for linger := range 3 {
+			name := fmt.Sprint("boards/", b.Name, "/", linger)
+			abandonBehindALingerer(t, b, name, time.Duration(linger)*5*time.Millisecond)
+			names = append(names, name)
+		}
+	}
+	time.Sleep(2 * time.Second) // for the unanswered writes to end
+	for _, name := range names {
+		if a := n.Boxes[0].Get(name); a.Status != http.StatusOK || string(a.Body) == "abandoned" {
+			t.Errorf("%s: %d, with %q", name, a.Status, a.Body)
 		}
 	}
 }

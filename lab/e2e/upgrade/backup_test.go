@@ -1,15 +1,25 @@
 package upgrade
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestABackupThatTheLastReleaseMadeIsRestoredWhole(t *testing.T) {
+// No build before format 4 made backups.
+func TestABackupOfEachEarlierFormatIsRestoredWhole(t *testing.T) {
 	t.Parallel()
-	old := buildCommit(t, formatFour)
+	for format, commit := range map[int]string{4: formatFour, 5: formatFive} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
+			t.Parallel()
+			restoreBackupOf(t, buildCommit(t, commit))
+		})
+	}
+}
+
+func restoreBackupOf(t *testing.T, old string) {
 	n := harness.StartDevOf(t, old, "--empty", "--sites", "3", "--boxes", "2")
 	first := n.Boxes[0]
 	s := fill(t, old, first)

@@ -96,6 +96,18 @@ func (l *load) replace(b *harness.Box, binary string) {
 	replace(b, binary)
 }
 
+// goOn lets the load run on the present mixture of builds, which must acknowledge publishes.
+func (l *load) goOn() {
+	before := len(l.soFar())
+	time.Sleep(mixedFor)
+	harness.Within(l.t, harness.VisibleIn, "a publish is acknowledged", func() error {
+		if len(l.soFar()) == before {
+			return fmt.Errorf("%d have been refused", l.refusedPublishes.Load())
+		}
+		return nil
+	})
+}
+
 func (l *load) acknowledge(o harness.Object) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
