@@ -70,6 +70,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [handing-over](handing-over.md), [its runs](handing-over-runs.md): a slow or stopping leader gives way, and a dead one is replaced at once
 - [stewards](stewards.md): trusted boxes with no seat do the work that grows with the network
 - [format-entry](format-entry.md): how the rules for entries can change, and why no older box may see that entry
+- [retiring-format-4](retiring-format-4.md): one gate in place of each package's tests of the format, and a migration that needs a majority
 - [cost-of-format-4](cost-of-format-4.md): 12 ms more for a publish, nothing for a read, and more code
 - [delete-only-on-proof](delete-only-on-proof.md): signed intents and `lost+found`, in place of timers
 - [signed-acknowledgement](signed-acknowledgement.md): a signed head on three disks, and what that costs a publish

@@ -26,7 +26,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
-| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry | `TestAnOrdinaryBoxThatOnlySaysItHasSyncedAnEntryDoesNotCount` |
 | [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` |
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
@@ -39,11 +38,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
 | [odd-cookie-jar-goes-backwards](odd-cookie-jar-goes-backwards.md) | a jar that keeps fewer cookies than it should can go backwards after a burst | `TestAnOddJarForgetsNothingAfterABurst` |
-| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own | `TestABoxOnTheOldBuildAcknowledgesNothingThatTheUpgradedVotersRefuse` |
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version | `TestANewCopyThatHasBeenServedOutlastsAPowerCutOnASlowDisk` |
 | [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | `TestAWriteThatIsGivenUpAtOnceBehindAProxyUndoesNoLaterOne` |
 | [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it | `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` |
 | [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestThirdCopiesLeaveRoomForLastOnesOnDisksOfLikeSize` |
@@ -63,35 +60,39 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetches ahead nearly every small object, though nobody there reads it | `TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
-| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` | `TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box can play back the time that a guest has lost | `TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
-| [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 | see its file |
 
 ## Ended with format 6
 
 | bug | what went wrong |
 | --- | --- |
+| [abandoned-write-follows-a-lingering-one](abandoned-write-follows-a-lingering-one.md) | an abandoned put passed a confirmed one, behind an earlier put whose client left later |
 | [deploy-publishes-what-an-included-ignore-list-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` misread an ignore list, and published what it covered |
 | [deploy-that-renames-a-service-runs-a-retry-again](deploy-that-renames-a-service-runs-a-retry-again.md) | a retry was run again once a deploy had led its path to another module |
 | [encoder-gives-its-token-to-anyone](encoder-gives-its-token-to-anyone.md) | the guide's ffmpeg command checked no certificate |
 | [expiry-holds-nothing-of-a-retired-origin](expiry-holds-nothing-of-a-retired-origin.md) | an expiry deleted every copy of files that had outlasted their origin |
 | [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of the trash gets 507, and the way out needed a restart |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js had a speed for its verdict |
+| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
-| [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
 | [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
+| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own |
 | [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
 | [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
+| [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version |
 | [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |
+| [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
 | [revocations-take-the-last-trash](revocations-take-the-last-trash.md) | two quick revocations could take both copies of a trash file |
 | [rollback-in-mid-upgrade-refuses-publishes](rollback-in-mid-upgrade-refuses-publishes.md) | a message for `lost+found`'s order could turn a publish into a 503 |
 | [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid |
+| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` |
 | [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
+| [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 |
 
 ## Ended with format 5
 

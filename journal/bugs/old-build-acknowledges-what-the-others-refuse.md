@@ -6,6 +6,6 @@
 
 **Cause.** 0.2.0 never compares its catalogue, which may differ if the network began before it.
 
-**Open.** The fault is in that program, which applies each entry and answers for itself. An upgraded leader could refuse all its writes, which would end rolling upgrades and not help under an old leader. That was not tried. Upgrading the box ends it.
+**Fix.** The fault is in that program, so this build does not run beside it: [a network of format 4 stops every box to upgrade](../retiring-format-4.md).
 
-**Test.** `TestABoxOnTheOldBuildAcknowledgesNothingThatTheUpgradedVotersRefuse` in `lab/e2e/upgrade` is expected to fail.
+**Test.** `TestTheDisksOfEachEarlierFormatOpenWhole` in `lab/e2e/upgrade` sees a box refuse to start beside 0.2.0.

@@ -6,6 +6,8 @@
 
 **Cause.** An answer waits only 500 ms for that sync.
 
-**Open.** A box whose disk won't sync must either serve what it can't keep, or withhold a version that it owes within 10 s. So a longer wait narrows this, and none ends it.
+**A limit.** Let a box sync a new version's record, and its disk then hang. A reader comes, or doesn't. The box loses power, and starts again in a cut. Its disk is the same in both cases, with the older bytes and no note, since a note needs a sync too.
+To be sure of not going back, it must either have refused that reader, or now refuse the older version to everybody. The fourth promise forbids both. A longer wait only moves the line, and makes each first reader at a slow box wait.
+A box that had no room for the new copy is in the same place. So GUARANTEES.md, which had said "a power cut takes back nothing that a box has served", now states the limit.
 
-**Test.** `TestANewCopyThatHasBeenServedOutlastsAPowerCutOnASlowDisk` in `internal/read/cache` is expected to fail.
+**Test.** `TestANewCopyThatHasBeenServedOutlastsAPowerCutIfItsSyncsTakeUnderHalfASecond` and `TestAHungDiskHoldsUpOnlyTheFirstReadersOfANewCopy` in `internal/read/cache`.

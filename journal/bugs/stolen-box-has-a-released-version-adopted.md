@@ -6,6 +6,8 @@
 
 **Cause.** Catalogues from before format 5 may have differed, so a holder's word that it had a version is taken for uploads of that time.
 
-**Open.** No fix is possible that keeps what an honest box has. One whose catalogue alone kept a version sends the same request, to a leader with the same catalogue, and its file may be the last copy of an acknowledged publish.
+**Not believing it** would lose data. An honest box whose catalogue alone kept a version sends the same request, and its file may be the last copy of an acknowledged publish.
 
-**Test.** `TestAStolenBoxCannotHaveAErasedVersionAdoptedInAnUpgradedNetwork` in `internal/ledger` is expected to fail. `TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound` is the honest case.
+**Fix.** What rests on an ordinary box's word is adopted under `-/BOX/`, and within that box's allowance, like a file with no intent. It no longer passes for a publisher's. A thief can put any bytes that it has there, as SECURITY.md says, so the intent gives it nothing more.
+
+**Test.** `TestAnErasedVersionThatAStolenBoxOffersIsAdoptedOnlyAsItsOwnFileAndOnce` in `internal/ledger`. `TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound` is the honest case.

@@ -6,10 +6,10 @@
 
 **Cause.** A box acknowledged by a choice that was no majority's, and chose again by the order of the seats. In simulation, a majority of two in three also ended when a spare took one's seat, and the tie went the same way.
 
-**Fix, in part.** A box acknowledges and deletes only once a majority of the voters have its catalogue. It notes that on its disk and tells whoever asks, and such a catalogue wins a tie, up to the first attestation.
+**First fix.** A box acknowledged only once a majority of the voters had its catalogue, and noted that on its disk. But format 4 has no entry to record the choice, so it still ended with those voters' disks or seats.
 
-**Open.** Voters who had that catalogue may lose their disks or seats, until another is commoner or none of them is left. Format 4 has no entry to record the choice. Letting the note beat a commoner catalogue was rejected, since a box may since have taken a snapshot from one that differs.
+**Fix.** Nothing is acknowledged in format 4 any more. [The migration](../retiring-format-4.md) records a majority's catalogue in the log first.
 
-**Test.** `TestAnUpgradedBoxAcknowledgesNothingByACatalogueThatIsNoMajoritys` and `TestAMajoritysCatalogueOutlastsTheSeatOfOneWhoHadIt` in `internal/ledger`. `TestAMajoritysCatalogueOutlastsAllTheVotersWhoHadIt` is expected to fail.
+**Test.** `TestAMigrationWaitsForASilentVoterWhileTheOthersDiffer` and `TestVotersOfWhichNoMajorityAgreeGiveOneAnswerAfterAMigration` in `internal/ledger`.
 
-**Cost.** Where no majority of the voters agree, upgraded boxes hold each write for 20 s and give it 503, until enough voters are upgraded to make one: at worst one of three, or two of four or five.
+**Cost.** While a voter is silent and the rest have no majority's catalogue, writes get 503.
