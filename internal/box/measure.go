@@ -42,6 +42,8 @@ func (b *box) measureLedger(p *metrics.Page) {
 	p.Flag("ledger_leader", "Whether this box leads the voters.", ledger.Fresh && ledger.Leader == b.self.Box)
 	p.Gauge("ledger_position", "The newest position in the ledger that the box has.", float64(ledger.Position))
 	p.Flag("ledger_voter", "Whether this box is a voter.", slices.Contains(ledger.Voters, b.self.Box))
+	p.Flag("ledger_steward", "Whether this box is a steward.", slices.Contains(ledger.Stewards, b.self.Box))
+	p.Counter("ledger_leads_total", "Times that this box has been elected leader.", ledger.Leads)
 	p.Gauge("ledger_voters", "Voters in the network.", float64(len(ledger.Voters)))
 	p.Gauge("ledger_records", "Unreleased versions and deletions in the network.", float64(ledger.Records))
 	p.Gauge("ledger_object_bytes", "Bytes of the network's unreleased versions, counted once each.", float64(ledger.Bytes))

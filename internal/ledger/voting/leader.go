@@ -163,6 +163,7 @@ func (n *node) trackLeadership() {
 	if leading && n.leaderState == nil {
 		n.leaderState = &leaderState{term: status.Term, began: time.Now(), answerTimes: map[uint64]time.Duration{}}
 		n.leadTerm.Store(status.Term)
+		n.voter.leads.Add(1)
 		n.proposeOwn(catalog.Command{Op: catalog.OpLead, ID: catalog.NewRequestID(), Seat: catalog.Seat{ID: n.disk.id, Box: n.voter.Net.Self().Box}})
 		n.leaderTick()
 		select {

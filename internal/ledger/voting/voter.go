@@ -73,6 +73,7 @@ type Voter struct {
 	vouchedAmid atomic.Pointer[int]
 	leavers     leavers
 	isStopping  atomic.Bool
+	leads       atomic.Uint64
 	// slowMoveBarred is until when the lead may not move for slow commits.
 	slowMoveBarred atomic.Pointer[time.Time]
 	sighted        atomic.Pointer[sighting]
@@ -130,6 +131,9 @@ func (v *Voter) Role() (led, leading bool) {
 	leader := n.leader.Load()
 	return leader != 0, leader == n.disk.id
 }
+
+// Leads counts the times that this box has been elected since it started.
+func (v *Voter) Leads() uint64 { return v.leads.Load() }
 
 // WaitingFor says, for an operator, why a box that has a seat is not voting. It is empty otherwise.
 func (v *Voter) WaitingFor() string {
