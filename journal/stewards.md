@@ -35,3 +35,23 @@ What went wrong on the way:
 - A leader that is itself late would find every steward silent, and so take all their work. A round counts only if most voters answered it.
 
 The costs: a death takes two entries and up to 2 s more. The planner sees only its share of an outage at first, so the first 16 boxes of a moderate one are repaired unpaced.
+
+## Work for each write
+
+A batch of proposals costs the leader eight messages and two syncs, and batches were 4 ms apart however long a commit took. They are now a third of the
+last commit's time apart, up to 100 ms. These are of five voters in simulated time (`flood` in `voting/gather_test.go`):
+
+| round trip, and writes a second | leader's messages a second, before | after | mean commit, before | after |
+| --- | --: | --: | --: | --: |
+| 60 ms, 50 | 424 | 430 | 60 ms | 60 ms |
+| 60 ms, 500 | 2,203 | 424 | 62 ms | 70 ms |
+| 300 ms, 500 | 2,152 | 191 | 302 ms | 346 ms |
+
+A majority's signed head could ride on the commit, in place of `LedgerSave`. That was not built. Each follower would tell the leader of each sync, which is as many
+messages as it answers now, and they would all land on the leader, a hop later.
+
+## Raft's messages go first
+
+They shared the urgent class with the start of every read, so they could wait behind 16 MB on their connection, and were then dropped. Their writer also
+yielded to every goroutine that was ready, to gather a fuller packet. They now pass the queue, and their writer doesn't yield. A class of their own would have changed
+the wire, which older builds refuse.

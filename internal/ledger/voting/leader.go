@@ -19,9 +19,13 @@ import (
 )
 
 const (
-	// After a batch of proposals, the next gathers for gatherTime. That caps the leader's messages at any load.
-	gatherTime     = 4 * time.Millisecond
-	batchProposals = 1024
+	// After a batch of proposals, the next gathers for one part in batchesPerCommit of the last
+	// commit's time, within these bounds. That caps the voters' messages and syncs at any load, and
+	// leaves them fewer when they are late.
+	batchesPerCommit = 3
+	leastGatherTime  = 4 * time.Millisecond
+	mostGatherTime   = 100 * time.Millisecond
+	batchProposals   = 1024
 )
 
 // A leaderState is what a node keeps only while it leads, for one term.
@@ -102,6 +106,13 @@ func (v *Voter) ProposeAfter(ctx context.Context, earlier Receipt, c catalog.Com
 			return Receipt{}, ctx.Err()
 		}
 	}
+}
+
+func (n *node) gatherTime() time.Duration {
+	if n.leaderState == nil {
+		return leastGatherTime
+	}
+	return min(max(n.leaderState.pace.took/batchesPerCommit, leastGatherTime), mostGatherTime)
 }
 
 // propose appends one proposal and all that wait behind it.

@@ -192,7 +192,7 @@ func (n *node) run(ctx context.Context) error {
 		case p := <-offered:
 			n.propose(p)
 			proposals = nil
-			gathered = time.After(gatherTime)
+			gathered = time.After(n.gatherTime())
 		case <-gathered:
 			proposals = n.proposals
 			gathered = nil
@@ -338,7 +338,7 @@ func (n *node) send(m raftpb.Message) {
 		m.RejectHint = uint64(n.voter.slowMoveBar())
 	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
-		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Body: body})
+		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Ahead: true, Body: body})
 	}
 }
 

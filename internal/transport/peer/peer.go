@@ -37,7 +37,10 @@ type Message struct {
 	// Direct keeps a request of a kind that may be relayed off the relays, and has its box dialled if need be, like a request
 	// of any other kind. Silence then can't be a relay's fault.
 	Direct bool
-	Body   []byte
+	// Ahead has an Urgent notice pass all that waits for its connection, but for other such notices.
+	// It is for Raft, whose messages are few, and whose lateness is every box's.
+	Ahead bool
+	Body  []byte
 	// Ref, on a notice, keeps Body from being reused. It passes with the message: to Send, and from the network to a handler.
 	Ref buffer.Ref
 	// Account is set by the network for a Handler, if it limits what the sender's messages hold.

@@ -181,9 +181,17 @@ func (c *Conn) Send(m peer.Message, route []byte) bool {
 	}
 	c.mu.Lock()
 	open := c.goodbyeType == 0 && c.life.Err() == nil
-	queued := open && c.queue.push(&outgoing{header: h, body: m.Body, ref: m.Ref}, MaxNoticeBacklogBytes)
+	limit := MaxNoticeBacklogBytes
+	if m.Ahead {
+		limit = maxQueuedBytes
+	}
+	queued := open && c.queue.push(&outgoing{header: h, body: m.Body, ref: m.Ref, ahead: m.Ahead}, limit)
 	if queued {
 		c.noticed = true
+		if m.Ahead && !c.writing { // with no wait for the goroutines that are ready
+			c.writing = true
+			c.owner.Go(c.drain)
+		}
 		c.wakeWriterLocked()
 	}
 	c.mu.Unlock()

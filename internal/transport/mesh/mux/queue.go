@@ -18,14 +18,19 @@ const (
 // An outgoing frame waits in a queue until its last piece has been taken.
 type outgoing struct {
 	header
-	body       []byte // what has not been taken yet
-	ref        buffer.Ref
-	queued     bool
+	body   []byte // what has not been taken yet
+	ref    buffer.Ref
+	queued bool
+	// ahead is peer.Message's Ahead.
+	ahead      bool
 	prev, next *outgoing
 }
 
-// A queue holds a connection's outgoing frames: first in, first out within a class, and
-// strictly by class. The lists are intrusive so that a cancelled frame leaves at once.
+// isBegun reports whether a piece of the frame has been taken. The rest must then follow.
+func (f *outgoing) isBegun() bool { return len(f.body) < f.length }
+
+// A queue holds a connection's outgoing frames: strictly by class, and within a class first in,
+// first out, but for those that go ahead. The lists are intrusive so that a cancelled frame leaves at once.
 type queue struct {
 	lists [classes]struct {
 		head, tail *outgoing
@@ -49,19 +54,31 @@ func (q *queue) push(f *outgoing, limit int) bool {
 	f.length = len(f.body)
 	f.queued = true
 	f.prev = list.tail
-	if list.tail == nil {
+	if f.ahead {
+		f.prev = nil
+		for next := list.head; next != nil && (next.ahead || next.isBegun()); next = next.next {
+			f.prev = next
+		}
+	}
+	if f.prev == nil {
+		f.next = list.head
 		list.head = f
 	} else {
-		list.tail.next = f
+		f.next = f.prev.next
+		f.prev.next = f
 	}
-	list.tail = f
+	if f.next == nil {
+		list.tail = f
+	} else {
+		f.next.prev = f
+	}
 	list.bytes += f.length + FrameOverheadBytes
 	return true
 }
 
 // withdraw removes f, and reports true, if none of it has been taken.
 func (q *queue) withdraw(f *outgoing) bool {
-	if !f.queued || len(f.body) < f.length { // once begun, the rest must follow
+	if !f.queued || f.isBegun() {
 		return false
 	}
 	q.remove(f)
