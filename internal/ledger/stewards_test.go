@@ -61,3 +61,16 @@ func TestALeaderThatHearsEveryAnswerLateKeepsItsStewards(t *testing.T) {
 		n.awaitStewards(0, spares)
 	})
 }
+
+func TestADeadVotersSeatGoesToTheOnlyBoxThatTakesNoUploads(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 1}, func(n *network) {
+		status := n.status()
+		spares := without(n.all, status.Voters...)
+		idle := spares[len(spares)-1]
+		for _, box := range without(spares, idle) {
+			n.publish(box, "maps/a")
+		}
+		n.kill(without(status.Voters, status.Leader)[0])
+		n.within(20*time.Second, "the idle box votes", func() bool { return slices.Contains(n.status().Voters, idle) })
+	})
+}

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,6 +29,8 @@ const (
 	nearlyCaughtUp = 512
 	// A box that did not answer, or did not work out, is passed over for passOverTime, or until the cut that hid it has healed.
 	passOverTime = 15 * time.Second
+	// A box that has taken an upload within uploaderMemory is likely to take more.
+	uploaderMemory = time.Hour
 	// candidatesAsked is how many candidates are asked at once.
 	candidatesAsked = 8
 )
@@ -200,13 +203,18 @@ func (s *reconfigurer) isPassedOver(box roster.Box) bool {
 	return true
 }
 
-// pickCandidate finds the best candidate that answers and is wanted, and the seat that it would take.
+// pickCandidate finds the best candidate that answers and is wanted, and the seat that it would
+// take. Unless its site is a worse one, a box that takes no uploads is the better.
 func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, candidates []roster.Member) (catalog.Seat, bool) {
 	var boxes []roster.Box
 	for _, c := range candidates {
 		boxes = append(boxes, c.Box)
 	}
 	statuses := s.voter.askStatuses(ctx, boxes)
+	crowd := crowding(members)
+	slices.SortStableFunc(candidates, func(a, b roster.Member) int {
+		return cmp.Or(crowd[a.Site]-crowd[b.Site], compareBools(statuses[a.Box].TakesUploads, statuses[b.Box].TakesUploads))
+	})
 	for _, c := range candidates {
 		voterStatus, answered := statuses[c.Box]
 		if !answered {
