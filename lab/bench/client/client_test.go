@@ -115,6 +115,22 @@ func answers(status int) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", status) }
 }
 
+func defers(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Tidewater-Retry", "later")
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+// ifMarked gives a 400 to a request whose Tidewater-Try is not the one expected.
+func ifMarked(try string, then http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Tidewater-Try") != try {
+			w.WriteHeader(http.StatusBadRequest)
+			return
+		}
+		then(w, r)
+	}
+}
+
 func silent(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
 // begins sends the first 1,000 bytes of version 1, and then does something else.
@@ -177,6 +193,21 @@ func TestHowAReadEnds(t *testing.T) {
 			boxes:    boxes{silent, serves(2)},
 			patience: hasty,
 			want:     "ok s-1 2 600000",
+		},
+		"a 503 that says later fails the read": {
+			boxes:    boxes{answers(503), defers, serves(2)},
+			patience: patient(),
+			want:     "refused s-1 0 0",
+		},
+		"a 503 that says later fails a resumed read": {
+			boxes:    boxes{begins(breaksOff), defers, serves(2)},
+			patience: patient(),
+			want:     "refused s-1 1 1000",
+		},
+		"each try after the first has its number": {
+			boxes:    boxes{ifMarked("", answers(503)), ifMarked("2", answers(503)), ifMarked("3", serves(2))},
+			patience: patient(),
+			want:     "ok s-2 2 600000",
 		},
 		"every box refuses": {
 			boxes:    boxes{answers(503), nil},

@@ -80,6 +80,7 @@ func (r *read) nextTryLocked(now time.Duration) *try {
 		t.version = max(r.name.Newest(), t.least)
 	}
 	r.tries = append(r.tries, t)
+	t.number = len(r.tries)
 	r.row.Tries++
 	return t
 }
@@ -146,6 +147,8 @@ type verdict struct {
 	outcome history.Outcome
 	// final is set if the answer settles the read. Otherwise the next box may do better.
 	final bool
+	// later is set if the box says that its site-mates would do no better. The read has then failed.
+	later bool
 	note  string
 	// excuse is the publish that makes a 416 right. Only the checker can tell whether it had begun.
 	excuse uint64
@@ -160,7 +163,8 @@ func (r *read) conclude(t *try, v verdict) {
 			r.row.Status = t.status
 		}
 		// Once bytes have come, a late "no" from a box that was asked earlier settles nothing.
-		if v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
+		givesUp := v.later && r.row.Bytes == t.resumeAt
+		if givesUp || v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
 			r.row.Version = max(r.row.Version, t.answered)
 			r.row.Publish = cmp.Or(r.row.Publish, v.excuse)
 			r.endLocked(v.outcome, v.note)

@@ -58,6 +58,9 @@ func (t *try) eachHeader(set func(name, value string)) {
 	}
 	// Every system is told how long the client will wait. nginx and Varnish are configured to wait that long anyway.
 	set("Prefer", "wait="+strconv.Itoa(int((t.Patience.GiveUp-3*t.Patience.Silence)/time.Second))+", processing")
+	if t.number > 1 {
+		set("Tidewater-Try", strconv.Itoa(t.number))
+	}
 	if span, ranged := t.span(); ranged {
 		last := ""
 		if span.Last != wholeObject {

@@ -25,6 +25,8 @@ type try struct {
 	// asked is the read's range, and resumeAt how many of its bytes the client already had.
 	asked    string
 	resumeAt int64
+	// number is its place among the read's tries, from 1.
+	number int
 	// hedge is set if an earlier try of the read was still open when this one began.
 	hedge bool
 
@@ -102,6 +104,8 @@ func wrong(format string, args ...any) verdict {
 func (t *try) judgeRefusal(answer *http.Response) verdict {
 	span, ranged := t.span()
 	switch {
+	case t.status == http.StatusServiceUnavailable && answer.Header.Get("Tidewater-Retry") == "later":
+		return verdict{outcome: history.Refused, later: true, note: answer.Status + ", until later"}
 	case t.status >= 500:
 		return verdict{outcome: history.Refused, note: answer.Status}
 	case t.status < 400:
