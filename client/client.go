@@ -34,6 +34,10 @@ const (
 	headerPosition = "Tidewater-Position"
 	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
 	headerBucket = "Tidewater-Bucket"
+	// headerTry numbers a request's tries, from the second on. An overloaded box refuses those first.
+	headerTry = "Tidewater-Try"
+	// headerRetry is "later" on a 503 that the box's site-mates would give too.
+	headerRetry = "Tidewater-Retry"
 )
 
 // Config says which network a Client talks to.
@@ -130,6 +134,9 @@ func newRequest(ctx context.Context, method string, box *url.URL, path string, q
 		return nil, err
 	}
 	req.Close = ctx.Value(lastOnConnection{}) == true
+	if try, _ := ctx.Value(tryNumber{}).(int); try > 1 {
+		req.Header.Set(headerTry, strconv.Itoa(try))
+	}
 	return req, nil
 }
 

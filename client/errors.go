@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // For errors.Is.
@@ -26,6 +28,8 @@ const (
 	maxRefusalBytes = 64 << 10
 	// maxRedirects is net/http's own limit.
 	maxRedirects = 10
+	// maxLaterSeconds bounds how long one box can keep a read waiting.
+	maxLaterSeconds = 30
 )
 
 // A Refusal is a box's explicit "no".
@@ -36,6 +40,8 @@ type Refusal struct {
 	Version uint64 `json:"-"`
 	// Stale is set if the name may have been published since that deletion, unknown to the box, or may no longer redirect to what was refused, or be private.
 	Stale bool `json:"-"`
+	// Later is set on a 503 that the box's site-mates would give too. It is how long to ask none of them.
+	Later time.Duration `json:"-"`
 }
 
 func (r *Refusal) Error() string {
@@ -75,7 +81,17 @@ func RefusalOf(resp *http.Response) error {
 	r.Status = resp.StatusCode
 	r.Version = versionOf(resp)
 	r.Stale = isStale(resp)
+	r.Later = laterOf(resp)
 	return &r
+}
+
+// laterOf is an answer's Retry-After, within bounds, if it says that no site-mate would do better.
+func laterOf(resp *http.Response) time.Duration {
+	if resp.StatusCode != http.StatusServiceUnavailable || resp.Header.Get(headerRetry) != "later" {
+		return 0
+	}
+	seconds, _ := strconv.Atoi(resp.Header.Get("Retry-After"))
+	return time.Duration(min(max(seconds, 1), maxLaterSeconds)) * time.Second
 }
 
 func isFromBox(resp *http.Response) bool {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -24,6 +26,9 @@ var errSilent = errors.New("the box stopped answering")
 // lastOnConnection is true in the context of a request after which its connection is to take no other. To give up a
 // request closes a connection of HTTP/1.1, but leaves one of HTTP/2 in use, though its host name may lead to another box by now.
 type lastOnConnection struct{}
+
+// tryNumber is in the context of a request that goRound makes. It counts from 1.
+type tryNumber struct{}
 
 // An attempt is one try at one box. It calls alive whenever it hears from the box.
 type attempt func(ctx context.Context, box *url.URL, alive func()) error
@@ -66,23 +71,33 @@ func (c *Client) scout(order func() []*url.URL) {
 	})
 }
 
-// goRound is failOver with some patience at first.
+// goRound is failOver with some patience at first. A box that says "later" ends its round, and
+// comes last in the next, which waits as long as it asked.
 func (c *Client) goRound(ctx context.Context, order func() []*url.URL, patience time.Duration, try attempt) (err error) {
 	var boxes []*url.URL
 	wasSilent := map[*url.URL]bool{}
+	deferredIn := map[*url.URL]int{} // one more than the last round in which a box said "later"
+	var later time.Duration
+	tries := 0
 	for round := range rounds {
 		if round > 0 {
 			select {
-			case <-time.After(firstPause << (round - 1)):
+			case <-time.After(max(firstPause<<(round-1), later+rand.N(later/2+1))):
 			case <-ctx.Done():
 				return errors.Join(ctx.Err(), err)
 			}
 		}
 		var stale error
 		preferred := c.boxes.firstForReads()
-		boxes = order()
+		later = 0
+		boxes = slices.SortedStableFunc(slices.Values(order()), func(a, b *url.URL) int {
+			return deferredIn[a] - deferredIn[b]
+		})
 		for _, box := range boxes {
-			err = tryWithin(context.WithValue(ctx, lastOnConnection{}, wasSilent[box]), box, patience<<round, try)
+			tries++
+			marked := context.WithValue(ctx, tryNumber{}, tries)
+			marked = context.WithValue(marked, lastOnConnection{}, wasSilent[box])
+			err = tryWithin(marked, box, patience<<round, try)
 			wasSilent[box] = errors.Is(err, errSilent)
 			if err == nil || final(err) {
 				if box != preferred { // or it would undo a discovery that has ended meanwhile
@@ -96,12 +111,17 @@ func (c *Client) goRound(ctx context.Context, order func() []*url.URL, patience 
 			if errors.Is(err, ErrStale) {
 				stale = err
 			}
+			if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Later > 0 {
+				later = refusal.Later
+				deferredIn[box] = round + 1
+				break
+			}
 		}
-		if stale != nil {
+		if stale != nil && (later == 0 || round == rounds-1) {
 			return stale
 		}
 	}
-	return fmt.Errorf("no box could answer (tried %d, %d times each); the last: %w", len(boxes), rounds, err)
+	return fmt.Errorf("no box could answer (made %d tries, of %d boxes); the last: %w", tries, len(boxes), err)
 }
 
 func tryWithin(ctx context.Context, box *url.URL, patience time.Duration, try attempt) error {

@@ -111,3 +111,39 @@ func TestReadsWithShortDeadlinesLeaveASilentBox(t *testing.T) {
 	}
 	t.Errorf("no read left it: %v", err)
 }
+
+func TestLaterTriesAreNumberedAndNoneFollowsALaterBeforeItsTime(t *testing.T) {
+	type request struct {
+		try string
+		at  time.Time
+	}
+	requests := make(chan request, 2*rounds)
+	var boxes []string
+	for _, answer := range []http.HandlerFunc{
+		func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(headerRetry, "later")
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		},
+		holding(map[string]uint64{"/b/k": 7}),
+	} {
+		box := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			requests <- request{try: r.Header.Get(headerTry), at: time.Now()}
+			answer(w, r)
+		}))
+		defer box.Close()
+		boxes = append(boxes, box.URL)
+	}
+	rider, err := New(Config{Boxes: boxes, Patience: time.Minute, NoDiscovery: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := rider.Get(t.Context(), "b/k", ReadOptions{}); err != nil {
+		t.Fatal(err)
+	}
+	first := <-requests
+	second := <-requests
+	if first.try != "" || second.try != "2" || second.at.Sub(first.at) < time.Second || len(requests) > 0 {
+		t.Errorf("the tries were %v, %v and %d more", first, second, len(requests))
+	}
+}

@@ -18,6 +18,7 @@ const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
 const REROUTED = "Tidewater-Rerouted";
 const TAG_PARTS = /"(\d+)-([0-9a-f]{16})\b(?:.*-r(\d+))?/; // an ETag's number, what stands for a file's bytes, and its site's number
+const MAX_LATER_S = 30; // for which one box can keep a read waiting
 const MAX_REDIRECTS = 20; // as in fetch
 
 /** A box's explicit "no". `status` is 404 for a name that doesn't exist. */
@@ -165,16 +166,23 @@ export class Tidewater {
     // That may have come from the browser's own cache, which doesn't heed the header.
     let insistence;
     let failure;
+    let tries = 0;
+    // A box that says "later" ends its round, and comes last in the next, which waits as long as it asked.
+    let laterMs = 0;
+    const deferred = new Set();
     for (let round = 0; round < ROUNDS; round++) {
-      if (round > 0) await sleep(FIRST_PAUSE_MS << (round - 1));
+      if (round > 0) await sleep(Math.max(FIRST_PAUSE_MS << (round - 1), laterMs * (1 + Math.random() / 2)), signal);
+      laterMs = 0;
       let staleRefusal; // stands only if the round ends with nothing better
       const favoured = this.#favoured;
-      for (const box of this.#inOrder()) {
+      for (const box of [...this.#inOrder().filter((other) => !deferred.has(other)), ...deferred]) {
         signal?.throwIfAborted();
+        tries++;
         let judge;
         try {
           const seenAt = (url) => (version ? {} : this.#headersFor(nameAt(url, box, name)));
-          const answer = await fetchFollowing(box + path, { ...request, ...insistence }, seenAt, this.#patienceMs << round, signal);
+          const answer = await fetchFollowing(box + path, { ...request, ...insistence, tries }, seenAt, this.#patienceMs << round, signal);
+          laterMs = laterMsOf(answer.response);
           for (const { url, deletion } of answer.redirects) this.#note(nameAt(url, box, name), deletion);
           judge = () => this.#judge(nameOf(answer, box, name), version, answer, isPeek);
           // Nothing is awaited from here to the return, so no other read can slip in between.
@@ -191,8 +199,14 @@ export class Tidewater {
           }
           failure = error;
         }
+        if (laterMs > 0) {
+          deferred.delete(box);
+          deferred.add(box);
+          break;
+        }
       }
       signal?.throwIfAborted();
+      if (laterMs > 0 && round < ROUNDS - 1) continue; // a box that was not asked may know better than a stale one
       try {
         staleRefusal?.(); // again, since a concurrent read may have passed it meanwhile
       } catch (error) {
@@ -314,8 +328,30 @@ function nameAt(url, box, asked) {
   return path.endsWith(`/${asked}`) ? asked : to.origin + path; // a proxy's, as to HTTPS; or else beyond the network
 }
 
-function sleep(ms) {
-  return new Promise((resolve) => setTimeout(resolve, Math.max(ms, 0)));
+/** Ends early if the signal aborts. */
+function sleep(ms, signal) {
+  return new Promise((resolve) => {
+    const end = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", end);
+      resolve();
+    };
+    const timer = setTimeout(end, Math.max(ms, 0));
+    signal?.addEventListener("abort", end);
+  });
+}
+
+/** How long to ask no site-mate of a box that says that they would do no better, or 0. */
+function laterMsOf({ status, headers }) {
+  if (status !== 503 || headers.get("Tidewater-Retry") !== "later") return 0;
+  return Math.min(Math.max(Number(headers.get("Retry-After")) || 1, 1), MAX_LATER_S) * 1000;
+}
+
+/** Marks a try after the first, unless that would cost the box a preflight too. */
+function headersOf(url, { headers = {}, tries }) {
+  const isCrossOrigin = globalThis.location && new URL(url, location.href).origin !== location.origin;
+  const isFree = !isCrossOrigin || Object.keys(headers).length > 0;
+  return tries > 1 && isFree ? { ...headers, "Tidewater-Try": String(tries) } : headers;
 }
 
 /** Groups boxes' URLs by site, and shuffles each, so that a dead box's readers spread over the rest. */
@@ -388,7 +424,7 @@ async function fetchWhole(url, request, patienceMs, signal) {
   observer?.observe({ type: "resource" });
   try {
     alive();
-    const response = await fetch(url, { ...request, credentials: "omit", signal: attempt.signal });
+    const response = await fetch(url, { ...request, headers: headersOf(url, request), credentials: "omit", signal: attempt.signal });
     if (request.method === "HEAD") return { response, bytes: new Uint8Array(), sentTag };
     if (response.redirected && request.onlyDirect) {
       await response.body.cancel();

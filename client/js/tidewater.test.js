@@ -430,3 +430,16 @@ test("in a page, a publisher's own encoding that ends short with no error is rea
   assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "");
   assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "small");
 });
+
+test("later tries are numbered, and none follows a later before its time", async (t) => {
+  const timesMs = [];
+  const timed = (script) => (response) => {
+    timesMs.push(performance.now());
+    script(response);
+  };
+  const first = await box(t, timed(refuse(503, { "Tidewater-Retry": "later", "Retry-After": 1 })));
+  const second = await box(t, timed(serve(3)));
+  assert.equal((await new Tidewater([first.url, second.url], patient).get("b/k")).version, 3);
+  assert.deepEqual([...first.asked, ...second.asked].map((r) => r.headers["tidewater-try"]), [undefined, "2"]);
+  assert.ok(timesMs[1] - timesMs[0] >= 990);
+});
