@@ -91,9 +91,8 @@ type Config struct {
 // A Reader implements api.Reader.
 type Reader struct {
 	Config
-	waiting  atomic.Int32  // reads that wait for the ledger
-	shed     atomic.Int32  // held reads that wait for a turn at the gate
-	resuming chan struct{} // has an element for each held read that is trying for its copy again
+	waiting  atomic.Int32 // reads that wait for the ledger
+	held     heldReads
 	interims *sleep.Queue
 	// deepSeeks and decoding have an element for each read that is doing so, and decoded counts bytes.
 	deepSeeks, decoding chan struct{}
@@ -104,7 +103,7 @@ type Reader struct {
 func New(cfg Config) *Reader {
 	return &Reader{
 		Config:   cfg,
-		resuming: make(chan struct{}, maxResuming),
+		held:     heldReads{poked: make(chan struct{}, 1)},
 		interims: sleep.NewQueue(interimEvery),
 
 		deepSeeks: make(chan struct{}, maxDeepSeeks),
@@ -305,7 +304,7 @@ func (r *Reader) opinion(q *api.Query) object.Opinion {
 // moves, or after a while, since the signs that the box is behind can also just expire.
 func (r *Reader) wait(ctx context.Context, past object.Version) error {
 	defer r.waiting.Add(-1)
-	if err := r.Gate.MayWait(int(r.waiting.Add(1))); err != nil {
+	if err := r.Gate.MayWait(ctx, int(r.waiting.Add(1))); err != nil {
 		return err
 	}
 	r.await(ctx, past+1, 2*liveness.Turn)

@@ -32,12 +32,12 @@ func layerOf(folder string) int {
 		"transport",
 		"auth",
 		// From here down: each folder's shared types, and the tools that go with them.
-		"httpd/reply",
+		"httpd/reply read/admission",
 		"api",
 		"auth/access",
 		"custody/store",
 		"placement/rules custody/rules",
-		"transport/peer transport/liveness object roster sys read/admission",
+		"transport/peer transport/liveness object roster sys",
 		"client examples",
 	}
 	for folder = strings.TrimPrefix(folder, "internal/"); folder != "."; folder = path.Dir(folder) {

@@ -36,6 +36,8 @@ func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exch
 		w.IsPassedOn = true
 	case admission.ErrShed:
 		fe.shed.Send(w)
+	case admission.ErrSiteShed:
+		fe.siteShed.Send(w)
 	default:
 		reply.Problem(w, err)
 	}

@@ -64,14 +64,19 @@ type Frontend struct {
 	releases parsedReleases
 	// formerReleases are apart, so that an old page does not make the next read parse the present rules again.
 	formerReleases parsedReleases
-	// shed is nearly every answer of a flooded box, whose reads have only the CPU that it leaves.
-	shed reply.Prepared
+	// shed and siteShed are nearly every answer of a flooded box, whose reads have only the CPU that
+	// they leave.
+	shed, siteShed reply.Prepared
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
-	return &Frontend{cfg: cfg, shed: reply.Prepare(admission.ErrShed)}
+	return &Frontend{
+		cfg:      cfg,
+		shed:     reply.Prepare(admission.ErrShed),
+		siteShed: reply.Prepare(admission.ErrSiteShed),
+	}
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -64,10 +64,13 @@ func (x *Exchange) Err() error {
 
 // Value answers admission.Unread, once for each request. It may be asked long after the request was read, as of one that
 // was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
-// It also answers api.TryKey, so every door knows a retry.
+// It also answers api.TryKey and admission.Left, so every door knows both.
 func (x *Exchange) Value(key any) any {
-	if key == (api.TryKey{}) {
+	switch key {
+	case api.TryKey{}:
 		return int(x.try)
+	case admission.Left{}:
+		return x.dropIfLeft()
 	}
 	if key == (admission.Unread{}) && x.isRead && !x.isAged.Swap(true) {
 		return x.unread()
@@ -76,6 +79,14 @@ func (x *Exchange) Value(key any) any {
 		return nil
 	}
 	return x.context().Value(key) // by which a derived context needs no goroutine
+}
+
+// dropIfLeft ends the context of a read whose client has left, ahead of the next poll.
+func (x *Exchange) dropIfLeft() (hasLeft bool) {
+	if x.isRead && !x.isCancelled.Load() && x.conn.Socket.HungUp() {
+		x.Cancel()
+	}
+	return x.isCancelled.Load()
 }
 
 // unread asks the kernel only if that could tell the gate anything. In a flood, the call is a twentieth of a refusal's cost.

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/api"
 )
 
 const (
@@ -45,13 +45,14 @@ const (
 	missShare = 32
 )
 
-// ErrShed is the refusal of a read that there is no time or room for.
-var ErrShed = object.Refuse(object.NotNow, "this box has more to do than it can; try again, or try another box")
-
 // Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay in its socket.
 // The measured lag comes from timers, and so misses this wait. It matters: other boxes' answers wait in sockets too,
 // and a client that is kept waiting opens another connection.
 type Unread struct{}
+
+// Left is a context key. Its value, if it has one, is true if the request's client has left.
+// Finding that out is a system call.
+type Left struct{}
 
 type missKey struct{}
 
@@ -73,6 +74,7 @@ type Gate struct {
 	limited  atomic.Bool
 	shedding atomic.Bool // changed only under mu
 	shed     atomic.Int64
+	retries  retryShare
 
 	rationing atomic.Bool   // changed only under mu
 	intake    chan struct{} // has an element for each request that is being taken up; made before any rationing
@@ -112,18 +114,13 @@ func (g *Gate) Limited() bool { return g.limited.Load() }
 func (g *Gate) Shed() int64 { return g.shed.Load() }
 
 // MayWait refuses a read that would be the nth to wait elsewhere, if it would have been refused a wait here.
-func (g *Gate) MayWait(nth int) error {
+func (g *Gate) MayWait(ctx context.Context, nth int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.Shedding() || g.fullLocked(nth-1) {
-		return g.refuse()
+		return g.Refuse(ctx)
 	}
 	return nil
-}
-
-func (g *Gate) refuse() error {
-	g.shed.Add(1)
-	return ErrShed
 }
 
 func (g *Gate) fullLocked(waiting int) bool {
@@ -141,12 +138,12 @@ func (g *Gate) Screen(ctx context.Context, bytes int64) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.isShutLocked() { // however long the read has lain, and finding that out is a system call
-		return g.shedLocked(bytes)
+		return g.shedLocked(ctx, bytes)
 	}
 	g.mu.Unlock()
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	g.mu.Lock()
-	return g.screenLocked(unread, bytes)
+	return g.screenLocked(ctx, unread, bytes)
 }
 
 // isShutLocked reports whether a lasting overload leaves no room even for a read that has only just come.
@@ -156,17 +153,17 @@ func (g *Gate) isShutLocked() bool {
 }
 
 // screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.
-func (g *Gate) screenLocked(unread time.Duration, bytes int64) error {
+func (g *Gate) screenLocked(ctx context.Context, unread time.Duration, bytes int64) error {
 	g.noteLocked(unread)
 	switch {
 	case g.limit == 0:
 		return nil
 	case g.isShutLocked() || g.Shedding() && unread > tooLate:
-		return g.shedLocked(bytes)
+		return g.shedLocked(ctx, bytes)
 	case g.inside < g.limit:
 		return nil
-	case g.fullLocked(g.waiting.Len()):
-		return g.shedLocked(bytes)
+	case g.fullLocked(g.waiting.Len()) || g.Shedding() && api.TryOf(ctx) > 1:
+		return g.shedLocked(ctx, bytes)
 	}
 	g.noteExcessLocked(bytes)
 	return nil
@@ -180,14 +177,14 @@ func (g *Gate) noteExcessLocked(bytes int64) {
 
 // shedLocked refuses a read that there is no time or room for, unless nearly all such reads are larger. Then it is
 // they that overload the box, and refusing this one too would do next to nothing to end that.
-func (g *Gate) shedLocked(bytes int64) error {
+func (g *Gate) shedLocked(ctx context.Context, bytes int64) error {
 	g.noteExcessLocked(bytes)
 	g.shedding.Store(true)
 	if bytes < g.excess.sparedBelow() && g.waiting.Len() < pauseRoom {
 		return nil
 	}
 	g.owed = min(g.owed+1, floodReads)
-	return g.refuse()
+	return g.Refuse(ctx)
 }
 
 // Enter waits for a place for a read of so many bytes. Unless it fails, the caller must Leave.
@@ -195,9 +192,9 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	miss := ctx.Value(missKey{}) != nil
 	g.mu.Lock()
-	err := g.screenLocked(unread, bytes)
+	err := g.screenLocked(ctx, unread, bytes)
 	if err == nil && miss && g.givesWayLocked() {
-		err = g.refuse()
+		err = g.Refuse(ctx)
 	}
 	if err != nil {
 		g.mu.Unlock()
@@ -217,10 +214,14 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 
 	select {
 	case admitted := <-w.admitted:
-		if admitted {
-			return nil
+		if !admitted {
+			return g.Refuse(ctx)
 		}
-		return g.refuse()
+		if unread+time.Since(w.since) >= pause && ctx.Value(Left{}) == true {
+			g.Leave()
+			return context.Canceled
+		}
+		return nil
 	case <-ctx.Done():
 	}
 	g.mu.Lock()
