@@ -23,6 +23,20 @@ would publish the start of an object as all of it. We ask the origin to close, a
 
 **Not every answer is for everyone.** We first treated `private` and `no-store` as a short lifetime, and an independent
 check had two readers get one session's ID. A proxy would pass such an answer to the one who asked. We can't, since
-readers' requests are merged and none of their cookies is sent, so it is a 502. The rule covers redirects too, whose
-`Location` may hold a session's ID. If an object turns private or moves, its name is deleted: treating that as a
+readers' requests are merged and none of their cookies is sent, so it is a 502. A redirect, whose
+`Location` may hold a session's ID, is small enough to be fetched for each reader. If an object turns private or moves, its name is deleted: treating that as a
 failure would have served the old bytes for ever, as stale.
+
+## RFC 9111
+
+An answer with no lifetime was kept for an hour, which broke an apt mirror.
+
+| option | result |
+| --- | --- |
+| A tenth of the file's age, as the RFC suggests | Mends only a file that had just changed. A day-old index is kept for hours. |
+| 10 s for all | Right, but each box would wait on the puller for each name every 10 s. |
+| Heed every reader's `max-age=0` | Each reload would reach an origin that had asked for a year. |
+| **A tenth, up to 5 minutes; 10 s for a reader who asks** | Taken. A reader shortens only a guess. Neither limit was tuned by measurement. |
+
+A 304 to a date confirms nothing unless it gives that date back: servers answer 304 to any later one. An old `Date` now counts as age,
+where we had ignored it for fear of wrong clocks. A slow clock at the origin costs requests, and an ignored age gave old bytes.

@@ -79,3 +79,21 @@ outcome was unknown can still publish the same bytes twice.
 `Expect: 100-continue`. net/http answers such a request without a 100, and botocore then keeps that answer's status line
 for the next upload's. boto3 showed it at the first try: an empty `put_object`, and then any other. A box now always
 says 100.
+
+## Undo
+
+At Amazon, deleting a key's newest version uncovers the one before, and `mc undo` relies on it. Here it left a deletion.
+
+| option | result |
+| --- | --- |
+| Refuse it while an older version is kept | A tool empties a bucket with the very same requests, newest first, one at a time or in pages. It would fail too. |
+| Uncover the old version in the ledger | A name's version would go back, which every client's guard forbids. |
+| Publish the old bytes again | The tool that is emptying the bucket has never listed that version, and leaves it behind. |
+| **That, and the repeat names its original** | Taken. Deleting either ID erases both. Only the repeat is listed, or `mc rm --non-current` would erase the live object. |
+
+The name is kept in the record's `Multipart`, so no entry changes. A link in the ledger would spare the copy, and was not built.
+One request's deletions go newest last, and so copy nothing that they erase. One at a time and newest first, emptying a key copies each version once.
+
+Erasing what covers a marker leaves two markers, where Amazon has one. I first told the extra one by its erased predecessor, but
+`mc undo --last 2` makes a real marker look the same, and a withdrawn file would have come back. So the covered marker is erased instead, and the new one
+takes its place. A request that then names the old marker's ID does nothing: a tool must list again between undos, as `mc` does.

@@ -60,6 +60,9 @@ type Query struct {
 	RefreshBy time.Time
 	// ForCondition, with Peek, says that a write will go by the answer. In a bucket with an origin, it is refused rather than stale.
 	ForCondition bool
+	// WantsCheck says that the client has asked caches to check their copies. It is heeded where
+	// an origin gave no lifetime.
+	WantsCheck bool
 	// Asked is how the client spelt the name. Only a bucket's origin is told.
 	Asked Spelling
 	// Interim, if set, is how a patient client is told that its read is in hand.

@@ -1,6 +1,7 @@
 package writes
 
 import (
+	"io"
 	"strings"
 	"time"
 )
@@ -10,6 +11,8 @@ const (
 	settleTime = 100 * time.Millisecond
 	// segmentPatience is how long a playlist waits for other names. Any longer, and its players would stall in any case.
 	segmentPatience = 5 * time.Second
+	// maxPlaylistBytes is the most that is read of one: hours of segments.
+	maxPlaylistBytes = 256 << 10
 )
 
 // awaitSegments holds a playlist back for the writes in its folder that came before it. An encoder doesn't wait for a segment's
@@ -19,13 +22,49 @@ func (t *Turn) awaitSegments() {
 		<-t.settled
 	}
 	expiry := time.After(segmentPatience)
+	var lists func(string) bool
 	for _, segment := range t.segments() {
+		if _, isWhole := segment.peer.Heard(); !isWhole {
+			// It may be still being encoded. To wait for that would hold up the next playlist on
+			// this connection, which would then wait for a later segment, and so on.
+			if lists == nil {
+				lists = listerOf(t.text.bytes)
+			}
+			if !lists(string(segment.name)) || segment.isOverdue.Load() {
+				continue
+			}
+		}
 		select {
 		case <-segment.ended:
 		case <-expiry:
+			segment.isOverdue.Store(true)
 			return
 		}
 	}
+}
+
+// Watch gives a reader of the write's bytes, through which a playlist's are seen.
+func (t *Turn) Watch(body io.Reader) io.Reader {
+	if !t.name.IsPlaylist() {
+		return body
+	}
+	return io.TeeReader(body, &t.text)
+}
+
+// A playlistText keeps what is written to it, unless that is over maxPlaylistBytes.
+type playlistText struct {
+	bytes     []byte
+	isTooLong bool
+}
+
+func (p *playlistText) Write(more []byte) (int, error) {
+	p.isTooLong = p.isTooLong || len(p.bytes)+len(more) > maxPlaylistBytes
+	if p.isTooLong {
+		p.bytes = nil
+	} else {
+		p.bytes = append(p.bytes, more...)
+	}
+	return len(more), nil
 }
 
 // settle lets settleTime pass in steps, so that a pause of the whole box uses up only one of them.

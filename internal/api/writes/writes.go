@@ -78,6 +78,10 @@ type Turn struct {
 	ahead int
 	// settled is closed once a playlist's earlier segments have had time to join.
 	settled chan struct{}
+	// text is a playlist's.
+	text playlistText
+	// isOverdue is set once a playlist has waited for the write in vain.
+	isOverdue atomic.Bool
 	// The rest are under the queue's lock.
 	phase phase
 	// limit is the peer's, at the last look.

@@ -18,6 +18,7 @@ func (c *call) getObject() (err error) {
 	began := time.Now()
 	head := c.r.Method == http.MethodHead
 	q := api.Query{Name: c.name, Peek: head}
+	q.WantsCheck = c.isPublishersRead() || reply.WantsCheck(strings.Join(c.r.Header.Values("Cache-Control"), ","))
 	q.Version, err = parseVersionID(c.query.Get("versionId"))
 	if err != nil {
 		return err

@@ -60,11 +60,11 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 		if err != nil {
 			return err
 		}
-		doomed := c.withRepeats(&newest, name, original, version)
-		if covered.Deleted { // the ledger leaves a marker, which takes this one's place
-			doomed = append(doomed, covered.Version)
+		leftMarker, err := c.eraseEach(name, c.withRepeats(&newest, name, original, version)...)
+		if err == nil && leftMarker && covered.Deleted { // the new marker takes this one's place
+			_, err = c.eraseEach(name, covered.Version)
 		}
-		if err := c.eraseEach(name, doomed); err != nil {
+		if err != nil {
 			return err
 		}
 		// Another request may have erased a version while it was being repeated. Each looks again
@@ -161,11 +161,14 @@ func (c *call) withRepeats(newest *object.Record, name object.Name, original, na
 	return slices.Compact(versions)
 }
 
-func (c *call) eraseEach(name object.Name, versions []object.Version) error {
+// eraseEach reports whether the last version was the name's newest, and so left a marker.
+func (c *call) eraseEach(name object.Name, versions ...object.Version) (leftMarker bool, err error) {
 	for _, version := range versions {
-		if _, err := c.Publisher.Erase(c.ctx, name, version); err != nil && reasonOf(err) != object.NotFound {
-			return err
+		marker, err := c.Publisher.Erase(c.ctx, name, version)
+		if err != nil && reasonOf(err) != object.NotFound {
+			return false, err
 		}
+		leftMarker = marker.Version != 0
 	}
-	return nil
+	return leftMarker, nil
 }

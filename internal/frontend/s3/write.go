@@ -112,6 +112,7 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 		return rec, fault.NotImplemented("If-None-Match on a write, other than *")
 	}
 	upload.Condition.Sender = c.turn
+	upload.Body = c.turn.Watch(upload.Body)
 	upload.Patience = c.turn.Patience()
 	began := time.Now()
 	rec, err = c.Publisher.Publish(c.ctx, upload)

@@ -2,8 +2,10 @@ package steer
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
+	"strings"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -50,6 +52,16 @@ func (a Address) host() string {
 		return ""
 	}
 	return object.CanonicalHost(u.Hostname())
+}
+
+// urlAt is the URL, with an address in place of its host.
+func (a Address) urlAt(ip netip.Addr) string {
+	u, err := url.Parse(a.URL)
+	if err != nil {
+		return ""
+	}
+	u.Host = strings.TrimSuffix(net.JoinHostPort(ip.String(), u.Port()), ":")
+	return u.String()
 }
 
 // IsBaseURL reports whether a rider's client could put an object's name after s.

@@ -23,7 +23,8 @@ func (d *Directory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	asker := d.riderAt(only(from.Addr()))
 	usable := []Box{}
 	for _, b := range d.boxesFor(asker) {
-		if asker.canUse(b) {
+		b.URL = asker.urlOf(b, from.Addr())
+		if b.URL != "" {
 			usable = append(usable, b)
 		}
 	}

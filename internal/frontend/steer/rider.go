@@ -3,6 +3,7 @@ package steer
 import (
 	"net/netip"
 	"slices"
+	"strings"
 
 	"harborline.example/tidewater/internal/roster"
 )
@@ -84,14 +85,29 @@ func (r rider) addressesOf(b Box) []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(b.IPs), func(ip netip.Addr) bool { return !r.reaches(b, ip) })
 }
 
-// canUse reports whether a box's URL would lead the rider there. Where a name leads is not known,
-// so that is doubted only for a box behind NAT.
-func (r rider) canUse(b Box) bool {
+// urlOf gives a URL that would lead the rider to a box, or "". Where a name leads is not known, so
+// that is doubted only for a box behind NAT. A URL with one of the box's addresses may take another.
+func (r rider) urlOf(b Box, from netip.Addr) string {
+	reached := r.addressesOf(b)
 	ip, err := netip.ParseAddr(b.hostName)
-	if err == nil {
-		return r.reaches(b, ip)
+	if err != nil {
+		if b.Site == r.site || !b.isHidden || len(reached) > 0 {
+			return b.URL
+		}
+		return ""
 	}
-	return b.Site == r.site || !b.isHidden || len(r.addressesOf(b)) > 0
+	isOfFamily := func(ip netip.Addr) bool { return ip.Is4() == from.Unmap().Is4() }
+	ofFamily := slices.IndexFunc(reached, isOfFamily)
+	// A certificate may be for the URL's own address alone, so by HTTPS that is kept if it can be.
+	isBest := isOfFamily(ip) || ofFamily < 0 || strings.HasPrefix(b.URL, "https:")
+	canSwap := slices.Contains(b.IPs, ip) && len(reached) > 0
+	switch {
+	case r.reaches(b, ip) && (isBest || !canSwap):
+		return b.URL
+	case canSwap:
+		return b.urlAt(reached[max(ofFamily, 0)])
+	}
+	return ""
 }
 
 // boxesFor lists ready boxes: those of a rider's site, then this site's, and then the nearest sites'. The caller must not modify the list.

@@ -191,3 +191,23 @@ func TestDNSGoesByTheClientSubnetAndSaysForWhomItsAnswerHolds(t *testing.T) {
 		}
 	})
 }
+
+func TestARiderIsGivenABoxAtAnAddressThatItCanReach(t *testing.T) {
+	for _, c := range []struct{ url, ips, from, want string }{
+		{url: "http://10.3.0.5:8080", ips: "10.3.0.5 2001:db8::5", from: "2001:db8:9::7", want: "http://[2001:db8::5]:8080"},
+		{url: "http://10.3.0.5:8080", ips: "10.3.0.5 198.51.100.5", from: "192.0.2.7", want: "http://198.51.100.5:8080"},
+		{url: "http://198.51.100.5", ips: "198.51.100.5 2001:db8::5", from: "2001:db8:9::7", want: "http://[2001:db8::5]"},
+		{url: "http://[2001:db8::5]:80", ips: "2001:db8::5 198.51.100.5", from: "::ffff:192.0.2.7", want: "http://198.51.100.5:80"},
+		{url: "https://198.51.100.5", ips: "198.51.100.5 2001:db8::5", from: "2001:db8:9::7", want: "https://198.51.100.5"},
+		{url: "http://192.0.2.1", ips: "2001:db8::5", from: "2001:db8:9::7", want: "http://192.0.2.1"},
+		{url: "http://10.3.0.5", ips: "10.3.0.5 fd00::5", from: "2001:db8:9::7"},
+	} {
+		address := Address{URL: c.url}
+		for ip := range strings.FieldsSeq(c.ips) {
+			address.IPs = append(address.IPs, netip.MustParseAddr(ip))
+		}
+		if got := (rider{}).urlOf(boxAt(roster.Member{Site: "quay"}, address), netip.MustParseAddr(c.from)); got != c.want {
+			t.Errorf("%+v gives %q", c, got)
+		}
+	}
+}

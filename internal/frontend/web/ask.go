@@ -19,6 +19,8 @@ import (
 // An ask is a GET or HEAD as the client wrote it. Its methods are the rules of a
 // read, and touch no connection, so they don't depend on which server parsed it.
 type ask struct {
+	// wantsCheck is as in api.Query.
+	wantsCheck bool
 	// isWrite is set for a method that only a service can answer. passesCallsOn is set by a server that can't call one, and leaves all of that to ServeHTTP.
 	isWrite, passesCallsOn bool
 	// sendsErrorPage is set once the answer's bytes are to be those of the target's ErrorPage.
@@ -61,6 +63,7 @@ func (a *ask) takeHeaders(from source) {
 	a.ifRange = from.First("If-Range")
 	a.ranges = from.First("Range")
 	a.origin = from.First("Origin")
+	a.wantsCheck = reply.WantsCheck(from.Joined("Cache-Control", ","))
 	if a.ranges == "" {
 		a.encoding = preferredEncoding(from.Joined("Accept-Encoding", ","))
 	}
@@ -99,6 +102,7 @@ func (a *ask) query(name string, jar *session.Jar) (q api.Query, err error) {
 		return q, object.Refuse(object.Malformed, "?version=%d is below %s: %d; drop the header to read an old version", q.Version, reply.HeaderMinVersion, q.MinVersion)
 	}
 	q.Peek = a.head
+	q.WantsCheck = a.wantsCheck
 	q.Patience = patience(a.prefer)
 	q.Encoding = a.encoding
 	q.Span = a.span()

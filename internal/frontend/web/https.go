@@ -26,7 +26,7 @@ func ToHTTPS(port string) http.Handler {
 		if port == "" || port == "443" {
 			to.Host = strings.TrimSuffix(to.Host, ":"+port)
 		}
-		w.Header().Set("Location", to.String())
+		w.Header().Set("Location", reply.URI(to.String()))
 		w.Header().Set("Connection", "close") // the rider has no more to ask here, and the port has little room
 		w.WriteHeader(http.StatusMovedPermanently)
 	})

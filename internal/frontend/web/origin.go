@@ -32,6 +32,9 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
+	if err := fe.checkPurgeSpelling(bucket, prefix); err != nil {
+		return err
+	}
 	pass, err := fe.admit(w, r, grant, intake.Upload{})
 	if err != nil {
 		return err
@@ -124,7 +127,7 @@ func passRedirectOn(w http.ResponseWriter, add adder, a *ask, name object.Name, 
 	if refusal.Stale {
 		add(reply.HeaderStale, "1")
 	}
-	add("Location", location)
+	add("Location", reply.URI(location))
 	add("Cache-Control", "private, no-cache")
 	add("Content-Length", "0")
 	w.WriteHeader(a.redirectStatus(to.Status))

@@ -36,6 +36,7 @@ func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
 		{ask: ask{rawQuery: query, site: hosted{Site: site.Site{Bucket: "paid"}}}, to: inside("final/#top"), want: "/final/?sig=a.b#top"},
 		{ask: ask{rawQuery: query, namesBucket: true}, to: inside("final/v2"), want: "/-/signed/sig=a.b/paid/final/v2"},
 		{ask: ask{rawQuery: query}, to: inside("%2e%2E/other/"), want: "/paid/%2e%2E/other/"},
+		{ask: ask{rawQuery: "sig=é"}, to: inside("final/v2"), want: "/paid/final/v2?sig=%C3%A9"},
 		{ask: ask{rawQuery: "t=1"}, to: inside("final/v2"), want: "/paid/final/v2"},
 		{ask: ask{rawQuery: query}, to: object.Redirect{Location: "https://elsewhere.example/"}, want: "https://elsewhere.example/"},
 	} {

@@ -91,7 +91,7 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	if query == "" {
 		query = withParameter("", a.queryFor(to.Host, isPrivate))
 	}
-	add("Location", to.Host+to.Path+query+to.Fragment)
+	add("Location", reply.URI(to.Host+to.Path+query+to.Fragment))
 	if isPrivate {
 		add("Cache-Control", private.CacheControl)
 	} else {

@@ -158,6 +158,7 @@ func TestPlainReadsAreSentToHTTPSAndWritesAreRefused(t *testing.T) {
 		{method: "GET", url: "http://app.example/a%2Fb?c=d", port: "443", want: "https://app.example/a%2Fb?c=d"},
 		{method: "HEAD", url: "http://app.example:8080//b", port: "8443", want: "https://app.example:8443//b"},
 		{method: "GET", url: "http://[::1]:80/", want: "https://[::1]/"},
+		{method: "GET", url: "http://app.example/é?é", want: "https://app.example/%C3%A9?%C3%A9"},
 		{method: "PUT", url: "http://app.example/a"},
 	} {
 		got := httptest.NewRecorder()

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
+	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -165,6 +166,9 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	u.Size = r.ContentLength
 	u.Waited = pass.Waited()
 	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
+	if turn, hasTurn := u.Condition.Sender.(*writes.Turn); hasTurn {
+		u.Body = turn.Watch(u.Body)
+	}
 	return fe.cfg.Publisher.Publish(ctx, u)
 }
 

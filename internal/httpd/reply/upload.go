@@ -117,6 +117,12 @@ func CacheControl(rec *object.Record) string {
 	return cmp.Or(rec.Meta[object.MetaCacheControl], "no-cache")
 }
 
+// WantsCheck reports whether a request's Cache-Control asks for a copy that was checked lately.
+func WantsCheck(cacheControl string) bool {
+	lower := strings.ToLower(cacheControl)
+	return strings.Contains(lower, "no-cache") || strings.Contains(lower, "max-age")
+}
+
 func kept(name string) bool {
 	switch name {
 	case object.MetaCacheControl, "content-encoding", "content-disposition", "content-language":

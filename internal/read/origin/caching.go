@@ -3,8 +3,10 @@ package origin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,13 +17,15 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// These are RFC 9111's rules for a shared cache.
+// This file has RFC 9111's rules for what a shared cache stores, and for how long. All are pure.
 
 const (
-	// defaultLifetime is for an object whose origin says nothing about caching.
-	defaultLifetime = time.Hour
-	// missingFor is the same for a 404: as long as a publish may take to be seen.
-	missingFor = 10 * time.Second
+	// briefly is as long as a publish may take to be seen. It is the lifetime of an answer that
+	// gives no hint of one, and the longest that a guess holds for a reader who asks for a check.
+	briefly = 10 * time.Second
+	// A file with a date and no lifetime lasts 1/guessDivisor of its age (4.2.2), up to maxGuess.
+	guessDivisor = 10
+	maxGuess     = 5 * time.Minute
 	// minLifetime keeps a popular name that may not be cached from passing all its reads on to the origin.
 	minLifetime = time.Second
 )
@@ -106,10 +110,31 @@ func (d directives) staleFor() time.Duration {
 	return math.MaxInt64
 }
 
-// unsentDirectives are all that bears on an answer's lifetime, and is not among the headers that are kept with it.
-func unsentDirectives(h http.Header) string {
+// elements yields the members of a header that is a list, on any number of lines, in lower case.
+func elements(h http.Header, name string) []string {
+	isSeparator := func(r rune) bool { return r == ',' || r == ' ' || r == '\t' }
+	return strings.FieldsFunc(strings.ToLower(strings.Join(h.Values(name), ",")), isSeparator)
+}
+
+// isBornStale reports whether headers other than Cache-Control forbid any reuse without a check.
+func isBornStale(h http.Header, received time.Time) bool {
+	if slices.Contains(elements(h, "Vary"), "*") {
+		return true
+	}
+	if _, hasMaxAge := directivesOf(h).maxAge(); hasMaxAge {
+		return false
+	}
+	if len(h["Expires"]) > 0 {
+		return untilExpires(h, received) < time.Second
+	}
+	return slices.Contains(elements(h, "Pragma"), "no-cache") && directivesToCDNs(h) == ""
+}
+
+// unsentDirectives are all that bears on an answer's lifetime, and is not among the headers that
+// are kept with it.
+func unsentDirectives(h http.Header, received time.Time) string {
 	toCDNs := string(directivesToCDNs(h))
-	if h.Get("Vary") == "*" {
+	if isBornStale(h, received) {
 		toCDNs += ",max-age=0"
 	}
 	if keepable(toCDNs) != toCDNs {
@@ -118,19 +143,99 @@ func unsentDirectives(h http.Header) string {
 	return toCDNs
 }
 
-// lifetimeAfter304 goes by a record's own directives, but for those that the 304 replaces.
-func lifetimeAfter304(rec *object.Record, last object.Origin, h http.Header, received time.Time) time.Duration {
-	if h.Get("Cache-Control") == "" && h.Get("Expires") == "" {
-		h.Set("Cache-Control", string(directivesIn(rec)))
+// A stored is what the origin last said of a version. That may be later than the version's record.
+type stored struct {
+	object.Origin
+	cacheControl string
+}
+
+// confirms reports whether a 304 is about the stored copy, and agrees with all that is kept with
+// it (3.2 and 4.3.4). Only its lifetime may differ.
+func confirms(h http.Header, rec *object.Record, last stored, received time.Time) bool {
+	length := h.Get("Content-Length")
+	if length != "" && length != "0" && length != strconv.FormatInt(rec.Size, 10) {
+		return false
 	}
-	if directivesToCDNs(h) == "" {
+	contentType, meta, err := keptHeaders(h, received)
+	if err != nil || contentType != "" && contentType != rec.ContentType {
+		return false
+	}
+	updated := map[string]string{}
+	maps.Copy(updated, rec.Meta)
+	maps.Copy(updated, meta)
+	toCDNs := directivesToCDNs(h)
+	isAsStrict := toCDNs == "" || toCDNs.staleFor() == directives(last.ToCDNs).staleFor()
+	return isAsStrict && sameButForLifetime(updated, rec.Meta) && selects(h, last.Origin)
+}
+
+// sameButForLifetime compares kept headers. An origin's max-age may count down from one answer to
+// the next, and a new version for each would break every download that is resumed.
+func sameButForLifetime(a, b map[string]string) bool {
+	withoutLifetime := func(meta map[string]string) map[string]string {
+		rest := map[string]string{}
+		maps.Copy(rest, meta)
+		rest[object.MetaCacheControl] = withoutAges(meta[object.MetaCacheControl])
+		return rest
+	}
+	return maps.Equal(withoutLifetime(a), withoutLifetime(b))
+}
+
+var ages = regexp.MustCompile(`(?i)(max-?age=)\d+`)
+
+// withoutAges takes the numbers out of max-age and s-maxage.
+func withoutAges(cacheControl string) string { return ages.ReplaceAllString(cacheControl, "$1") }
+
+// refreshed gives what is stored, and how long it lasts, after a 304 that confirms it. The stored
+// headers stand in for those that the 304 leaves out.
+func refreshed(last stored, h http.Header, received time.Time) (stored, time.Duration) {
+	h = h.Clone()
+	if h.Get("Cache-Control") == "" && len(h["Expires"]) == 0 {
+		h.Set("Cache-Control", last.cacheControl)
+	}
+	if h.Get("Last-Modified") == "" {
+		h.Set("Last-Modified", last.LastModified)
+	}
+	next := last
+	_, meta, _ := keptHeaders(h, received) // confirms has had no error
+	next.cacheControl = cmp.Or(meta[object.MetaCacheControl], last.cacheControl)
+	if directivesToCDNs(h) != "" {
+		next.ToCDNs = unsentDirectives(h, received)
+	} else {
 		h.Set("Surrogate-Control", last.ToCDNs)
 	}
-	before := time.Duration(last.LifetimeMs) * time.Millisecond
+	holds := lifetime(h, received, guess(h, received))
 	if !last.IsShareable { // and so from before ToCDNs was kept
-		return min(lifetime(h, received, before), max(before, minLifetime))
+		holds = min(holds, max(time.Duration(last.LifetimeMs)*time.Millisecond, minLifetime))
 	}
-	return lifetime(h, received, before)
+	return next, holds
+}
+
+// guess is the lifetime of an object whose origin gives none.
+func guess(h http.Header, received time.Time) time.Duration {
+	changed, err := http.ParseTime(h.Get("Last-Modified"))
+	if err != nil {
+		return briefly
+	}
+	return min(dateOf(h, received).Sub(changed)/guessDivisor, maxGuess)
+}
+
+// isGuessed reports whether a record is of an object whose origin gave it no lifetime.
+func isGuessed(rec *object.Record) bool {
+	_, isSaid := directivesIn(rec).maxAge()
+	_, isSaidToCDNs := directives(rec.Origin.ToCDNs).maxAge()
+	return !rec.Deleted && !isSaid && !isSaidToCDNs
+}
+
+// lifetimeOf is how long after its publish a record lasts. An earlier build guessed an hour.
+func lifetimeOf(rec *object.Record, wantsCheck bool) time.Duration {
+	holds := time.Duration(rec.Origin.LifetimeMs) * time.Millisecond
+	switch {
+	case !isGuessed(rec):
+		return holds
+	case wantsCheck:
+		return min(holds, briefly)
+	}
+	return min(holds, maxGuess)
 }
 
 // inUTF8 takes each header that is not UTF-8 for Latin-1, as browsers do.
@@ -191,10 +296,10 @@ func lifetime(h http.Header, received time.Time, unsaid time.Duration) time.Dura
 	toCDNs := directivesToCDNs(h)
 	forCDNs, isSaidToCDNs := toCDNs.maxAge()
 	switch {
-	case d.has("no-cache") || toCDNs.has("no-cache") || d.has("no-store") || d.has("private") || h.Get("Vary") == "*":
+	case d.has("no-cache") || toCDNs.has("no-cache") || d.has("no-store") || d.has("private") || isBornStale(h, received):
 		allowed = 0
 	case hasMaxAge:
-	case h.Get("Expires") != "":
+	case len(h["Expires"]) > 0:
 		allowed = untilExpires(h, received)
 	case isSaidToCDNs:
 		allowed = forCDNs
@@ -204,16 +309,27 @@ func lifetime(h http.Header, received time.Time, unsaid time.Duration) time.Dura
 	if isSaidToCDNs {
 		allowed = min(allowed, forCDNs)
 	}
+	return max(allowed-initialAge(h, received), minLifetime)
+}
+
+// initialAge is how old an answer was when it came (4.2.3). Some caches send only the first Date.
+func initialAge(h http.Header, received time.Time) time.Duration {
 	age, _, _ := strings.Cut(h.Get("Age"), ",")
-	return max(allowed-seconds(age), minLifetime)
+	return max(seconds(age), received.Sub(dateOf(h, received)).Truncate(dateStep)-dateStep)
+}
+
+// dateOf is an answer's Date, or else when it was received.
+func dateOf(h http.Header, received time.Time) time.Time {
+	date, err := http.ParseTime(h.Get("Date"))
+	if err != nil {
+		return received
+	}
+	return date
 }
 
 // untilExpires is zero for a date that has passed, or is none.
 func untilExpires(h http.Header, received time.Time) time.Duration {
-	date, err := http.ParseTime(h.Get("Date"))
-	if err == nil {
-		received = date
-	}
+	received = dateOf(h, received)
 	expires, err := http.ParseTime(h.Get("Expires"))
 	if err != nil || expires.Before(received) {
 		return 0

@@ -15,7 +15,7 @@ func TestWhatAnOriginSaidOfOneHistorysVersionIsNotSaidOfAnothers(t *testing.T) {
 	givenUp := object.Record{Name: "b/given-up", Version: 7, Upload: object.UploadID{1}, Origin: &object.Origin{ETag: "first"}}
 	kept := object.Record{Name: "b/kept", Version: 7, Upload: object.UploadID{2}, Origin: &object.Origin{ETag: "own"}}
 
-	r.noteSentAgain(givenUp, object.Origin{ETag: "later"})
+	r.sentAgain.Add(givenUp.Upload, stored{Origin: object.Origin{ETag: "later"}})
 	if got := r.lastFetchOf(givenUp).ETag + " " + r.lastFetchOf(kept).ETag; got != "later own" {
 		t.Errorf("their validators are %s", got)
 	}

@@ -37,6 +37,8 @@ type limits struct {
 	shelter, queryShelter                 shelter
 	// changedQueries is apart from newQueries, so that a scan holds up no refresh.
 	misses, newQueries, changedQueries *rate
+	// ownRedirects, which are fetched for each reader, are apart so that a crowd is no scan.
+	ownRedirects *rate
 }
 
 func newLimits() *limits {
@@ -47,6 +49,7 @@ func newLimits() *limits {
 		room:           newRoom(),
 		shelter:        newShelter(),
 		queryShelter:   newShelter(),
+		ownRedirects:   newRate(queryBurst, queriesPerSecond),
 		misses:         newRate(missBurst, missesPerSecond),
 		newQueries:     newRate(queryBurst, queriesPerSecond),
 		changedQueries: newRate(queryBurst, queriesPerSecond),

@@ -113,7 +113,7 @@ func TestA304ThatEndsAnObjectsSharingIsActedOnAtOnce(t *testing.T) {
 	p := attempt{conditions: http.Header{"If-None-Match": {`"1"`}}}
 	for control, asksAgain := range map[string]bool{"private": false, "no-store": false, "no-cache": true} {
 		answer := &response{Response: &http.Response{StatusCode: http.StatusNotModified, Header: http.Header{"Cache-Control": {control}}}}
-		if p.changesHeaders(answer, time.Now()) != asksAgain {
+		if p.needsBytes(answer, time.Now()) != asksAgain {
 			t.Errorf("after a 304 with %s, asking again is %v", control, !asksAgain)
 		}
 	}

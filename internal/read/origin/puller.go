@@ -16,6 +16,8 @@ type pullRequest struct {
 	Target *string `cbor:"2,keyasint,omitzero"`
 	// ForWrite is set if a publisher's condition is to be tested.
 	ForWrite bool `cbor:"3,keyasint,omitempty"`
+	// WantsCheck is as in api.Query.
+	WantsCheck bool `cbor:"4,keyasint,omitempty"`
 }
 
 // An asker is whom a request is charged to.
@@ -48,6 +50,9 @@ func (r *Reader) answer(ctx context.Context, from roster.Member, request pullReq
 	if err != nil {
 		return pullReply{}, err
 	}
+	if request.WantsCheck {
+		q.wantsCheck = r.hasGuessedLifetime(q.name)
+	}
 	v, err := r.verdictOn(ctx, q, asker{box: from.Box, isPublisher: request.ForWrite && from.Trusted})
 	v.Server = object.OriginServer(q.origin)
 	v.QueriesSince = q.queriesSince
@@ -76,9 +81,13 @@ func (r *Reader) verdictOn(ctx context.Context, q question, by asker) (verdict, 
 	if known && rec.Origin != nil && r.freshFor(rec, q) > 0 {
 		return verdict{Version: rec.Version, For: r.freshFor(rec, q), Purged: q.purged}, nil
 	}
-	return r.pulled.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) {
-		return r.limited(ctx, q, by)
-	}).await(ctx)
+	pull := func(ctx context.Context, q question) (verdict, error) { return r.limited(ctx, q, by) }
+	return r.pulled.awaitOwn(ctx, r.pulled.about(q, rec.Version, pull), q, pull)
+}
+
+func (r *Reader) hasGuessedLifetime(name object.Name) bool {
+	rec, _ := r.cfg.Ledger.Newest(name)
+	return rec.Origin != nil && isGuessed(&rec)
 }
 
 func (r *Reader) limitsOf(bucket string) *limits {
@@ -112,6 +121,14 @@ func (r *Reader) limited(ctx context.Context, q question, by asker) (verdict, er
 	v, err := r.pull(ctx, q, rec)
 	if err != nil {
 		r.cfg.Log.Warn("can't fetch from an origin", "name", q.name.WithoutQuery(), "err", err)
+	}
+	if v.OneReaders != nil && l.ownRedirects.allows(by.box, time.Now()) {
+		l.ownRedirects.charge(by.box, time.Now())
+		return v, err
+	}
+	if v.OneReaders != nil { // the refusal stands for a while, and is charged as any other answer
+		v = verdict{}
+		err = errBusy(q.name)
 	}
 	isNews := err == nil && v.Version != rec.Version
 	switch {

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -140,7 +141,9 @@ func (r *Reader) openBacked(ctx context.Context, q api.Query) (api.Answer, error
 		if err != nil {
 			return api.Answer{}, err
 		}
-		q.MinPosition = max(q.MinPosition, v.Version) // or a box that has yet to hear of it would say 404
+		if v.isAwaited {
+			q.MinPosition = max(q.MinPosition, v.Version) // or a box that has yet to hear of it would say 404
+		}
 		answer, err := r.openInOrder(ctx, q, asked)
 		if !isOriginsToSay(&answer, err) && !asked.name.HasQuery() {
 			return answer, err
@@ -207,6 +210,12 @@ func (r *Reader) dated(answer api.Answer, read *api.Query, asked question, v ver
 	if !isOverdue {
 		left = max(r.freshFor(*rec, asked), v.For)
 	}
+	if v.Version == rec.Version && v.CacheControl != "" && v.CacheControl != rec.Meta[object.MetaCacheControl] {
+		meta := map[string]string{}
+		maps.Copy(meta, rec.Meta)
+		meta[object.MetaCacheControl] = v.CacheControl
+		rec.Meta = meta
+	}
 	answer.Age = ageOf(rec, left)
 	answer.Stale = answer.Stale || isOverdue
 	return answer, nil
@@ -220,7 +229,7 @@ func (r *Reader) mayServeStale(rec *object.Record, q question, read *api.Query) 
 	}
 	allowed := min(directivesIn(rec).staleFor(), directives(rec.Origin.ToCDNs).staleFor())
 	age := max(r.cfg.Ledger.Now().Sub(time.UnixMilli(rec.PublishedUnixMs)), r.cfg.Ledger.Age(*rec))
-	overdue := age - time.Duration(rec.Origin.LifetimeMs)*time.Millisecond
+	overdue := age - lifetimeOf(rec, false)
 	if until := r.asked.confirmedUntil(q, rec.Version); !until.IsZero() {
 		overdue = min(overdue, time.Since(until))
 	}
@@ -242,26 +251,28 @@ func (r *Reader) meantToBeMissing(name object.Name) bool {
 }
 
 // consult has a name brought up to date, if it is due. stale says that this failed, and that there is a copy to fall back on.
-// The verdict has a Version only if the read must wait for that one.
 func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v verdict, stale bool, err error) {
 	rec, known := r.cfg.Ledger.Newest(q.name)
+	q.wantsCheck = read.WantsCheck && rec.Origin != nil && isGuessed(&rec)
 	if q.isHidden() || known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
 		return verdict{}, false, nil
 	}
 	forWrite := read.ForCondition
-	in := r.asked.about(q, rec.Version, func(ctx context.Context, q question) (verdict, error) { return r.ask(ctx, q, forWrite) })
+	ask := func(ctx context.Context, q question) (verdict, error) { return r.ask(ctx, q, forWrite) }
+	in := r.asked.about(q, rec.Version, ask)
 	hasCopy := known && !rec.Deleted
 	if hasCopy && !forWrite && r.mayServeStale(&rec, q, read) {
 		v, err = in.awaitBriefly(ctx, read.RefreshBy)
-		if err != nil {
+		if err == nil {
+			v.isAwaited = v.Missing // or else an older version may stand in for it in a cut
+			return v, false, nil
+		}
+		if !errors.Is(err, errTaken) {
 			return verdict{}, true, nil
 		}
-		if !v.Missing {
-			v.Version = 0 // an older one may stand in for it in a cut
-		}
-		return v, false, nil
 	}
-	v, err = in.await(ctx)
+	v, err = r.asked.awaitOwn(ctx, in, q, ask)
+	v.isAwaited = true
 	if err == nil {
 		return v, false, nil
 	}
@@ -289,5 +300,5 @@ func (r *Reader) freshFor(rec object.Record, q question) time.Duration {
 	}
 	// The ledger's own time is coarse, but it is never ahead, and remembers the true age when a wrong date has come round.
 	age = max(age, r.cfg.Ledger.Age(rec))
-	return time.Duration(rec.Origin.LifetimeMs)*time.Millisecond - age
+	return lifetimeOf(&rec, q.wantsCheck) - age
 }

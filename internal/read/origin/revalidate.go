@@ -2,7 +2,9 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -21,6 +23,8 @@ type revalidation struct {
 	err     error
 	// confirmed is the latest verdict's version, which an earlier revalidation may have had, and how long that held.
 	confirmed confirmation
+	// isTaken is set once a verdict that is for one reader has gone to one.
+	isTaken atomic.Bool
 }
 
 type confirmation struct {
@@ -28,9 +32,14 @@ type confirmation struct {
 	until   time.Time
 }
 
+var errTaken = object.Refuse(object.NotNow, "the origin's answer was for another reader; try again")
+
 // outcome is for a revalidation that is done.
 func (in *revalidation) outcome() (verdict, error) {
 	v := in.verdict
+	if v.OneReaders != nil && in.isTaken.Swap(true) {
+		return verdict{}, errTaken
+	}
 	v.For = time.Until(in.until)
 	return v, in.err
 }
@@ -65,6 +74,8 @@ type revalidations struct {
 	open    map[question]*revalidation
 	byGroup map[group]int // how many are open
 	closed  *lru.Cache[question, *revalidation]
+	// lastAlone numbers the questions that are not merged.
+	lastAlone atomic.Uint64
 }
 
 // A group is the questions that share maxQuestions.
@@ -108,6 +119,9 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		if err != nil && v.For >= 0 { // a lifetime that came with it was the object's, and not the failure's
 			v.For = retryAfter
 		}
+		if q.wantsCheck {
+			v.For = min(v.For, briefly)
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		in.verdict = v
@@ -123,11 +137,21 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 		close(in.done)
 		delete(s.open, q)
 		s.byGroup[of]--
-		if v.For > 0 {
+		if v.For > 0 && q.alone == 0 {
 			s.closed.Add(q, in)
 		}
 	}()
 	return in
+}
+
+// awaitOwn awaits a revalidation. If its verdict went to another reader, it asks again unmerged.
+func (s *revalidations) awaitOwn(ctx context.Context, in *revalidation, q question, find func(context.Context, question) (verdict, error)) (verdict, error) {
+	v, err := in.await(ctx)
+	if !errors.Is(err, errTaken) {
+		return v, err
+	}
+	q.alone = s.lastAlone.Add(1)
+	return s.about(q, 0, find).await(ctx)
 }
 
 // confirmedUntil is when the origin's last word for a version lapsed, or zero if that is not remembered.

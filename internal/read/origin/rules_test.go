@@ -14,17 +14,24 @@ func TestHowLongAnAnswerLasts(t *testing.T) {
 		header http.Header
 		want   time.Duration
 	}{
-		{http.Header{}, defaultLifetime},
+		{http.Header{}, briefly},
 		{http.Header{"Cache-Control": {"public, Max-Age=60"}, "Age": {"15"}}, 45 * time.Second},
 		{http.Header{"Cache-Control": {"max-age=60", "s-maxage=5"}}, 5 * time.Second},
 		{http.Header{"Cache-Control": {"max-age=60, no-cache"}}, minLifetime},
 		{http.Header{"Cache-Control": {"max-age=soon"}}, minLifetime},
 		{http.Header{"Cache-Control": {"max-age=60"}, "Age": {"15, 3"}}, 45 * time.Second},
 		{http.Header{"Cache-Control": {"max-age=60"}, "Vary": {"*"}}, minLifetime},
+		{http.Header{"Cache-Control": {"max-age=60"}, "Vary": {"Accept-Encoding, *"}}, minLifetime},
+		{http.Header{"Cache-Control": {"max-age=60"}, "Vary": {"Origin", "*,Cookie"}}, minLifetime},
+		{http.Header{"Cache-Control": {"max-age=60"}, "Date": {now.Add(-41 * time.Second).Format(http.TimeFormat)}}, 20 * time.Second},
+		{http.Header{"Cache-Control": {"max-age=60"}, "Date": {now.Add(time.Hour).Format(http.TimeFormat)}}, time.Minute},
+		{http.Header{"Pragma": {"no-cache"}}, minLifetime},
+		{http.Header{"Expires": {""}}, minLifetime},
 		{http.Header{"Expires": {"0"}}, minLifetime},
-		{http.Header{"Expires": {now.Format(http.TimeFormat)}, "Date": {now.Add(-time.Minute).Format(http.TimeFormat)}}, time.Minute},
+		{http.Header{"Expires": {now.Format(http.TimeFormat)}, "Date": {now.Add(-time.Minute).Format(http.TimeFormat)}}, minLifetime},
+		{http.Header{"Expires": {now.Add(2 * time.Minute).Format(http.TimeFormat)}, "Date": {now.Add(time.Minute).Format(http.TimeFormat)}}, time.Minute},
 	} {
-		if got := lifetime(c.header, now, defaultLifetime); got != c.want {
+		if got := lifetime(c.header, now, briefly); got != c.want {
 			t.Errorf("%v lasts %v, want %v", c.header, got, c.want)
 		}
 	}
@@ -63,6 +70,28 @@ func TestWhereARedirectSendsReaders(t *testing.T) {
 	}
 }
 
+func TestEverySpellingOfTheOriginsOwnAddressLeadsIntoTheBucket(t *testing.T) {
+	for _, c := range []struct{ origin, location, want string }{
+		{origin: "http://old.example:80/s", location: "http://old.example/s/d/", want: "d/"},
+		{origin: "http://old.example/s", location: "HTTP://old.example.:080/s/d/", want: "d/"},
+		{origin: "https://old.example:443/s", location: "//old.example/s/d/", want: "d/"},
+		{origin: "https://old.example/s", location: "http://old.example/s/d/", want: "d/"},
+		{origin: "http://[2001:db8:0::1]/s", location: "http://[2001:DB8::1]:80/s/d/", want: "d/"},
+		{origin: "http://old.example/~é", location: "/%7e%c3%a9/d/", want: "d/"},
+		{origin: "http://old.example", location: "http://old.example?a", want: "?a"},
+		{origin: "http://old.example/s", location: "http://old.example:443/s/d/"},
+		{origin: "http://old.example/s/t", location: "/s%2Ft/u/d"},
+		{origin: "https://old.example/s", location: "http://old.example/s/d"},
+	} {
+		top, _ := locate(c.origin, "")
+		asked, _ := locate(c.origin, "d")
+		got, err := redirectOf(0, c.location, top, asked)
+		if err != nil || got.InBucket != (c.want != "") || got.InBucket && got.Location != c.want {
+			t.Errorf("%+v gives %+v (%v)", c, got, err)
+		}
+	}
+}
+
 func TestAMalformedCacheControlStillKeepsAnAnswerPrivate(t *testing.T) {
 	for value, isShared := range map[string]bool{
 		"private; max-age=0":           false,
@@ -88,7 +117,7 @@ func TestAMalformedCacheControlLastsNoLongerThanItSays(t *testing.T) {
 		"max-age=3600, max-age=60": time.Minute,
 		"no-cache; max-age=60":     minLifetime,
 	} {
-		if got := lifetime(http.Header{"Cache-Control": {value}}, time.Time{}, defaultLifetime); got != want {
+		if got := lifetime(http.Header{"Cache-Control": {value}}, time.Time{}, briefly); got != want {
 			t.Errorf("%s lasts %v, want %v", value, got, want)
 		}
 	}
@@ -129,7 +158,7 @@ func TestWhatAnOriginTellsCDNsCanShortenALifetimeOrForbidSharing(t *testing.T) {
 		6 * time.Second: {"Surrogate-Control": {"max-age=6"}},
 		7 * time.Second: {"Cache-Control": {"max-age=7"}, "Netlify-Cdn-Cache-Control": {"max-age=600"}},
 	} {
-		if got := lifetime(h, time.Now(), defaultLifetime); got != want {
+		if got := lifetime(h, time.Now(), briefly); got != want {
 			t.Errorf("%v lasts %v", h, got)
 		}
 	}

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"strings"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -33,6 +34,22 @@ func validatorsOf(h http.Header) (etag, lastModified string) {
 		return "", ""
 	}
 	return etag, lastModified
+}
+
+// selects reports whether a 304's validators are the stored ones. A server says 304 to any date
+// that is later than its file's, as after a restore, so one that gives no date confirms none.
+func selects(h http.Header, last object.Origin) bool {
+	etag := keepable(h.Get("Etag"))
+	if etag != "" && strings.TrimPrefix(etag, "W/") != strings.TrimPrefix(last.ETag, "W/") {
+		return false
+	}
+	changed, err := http.ParseTime(h.Get("Last-Modified"))
+	if err != nil {
+		return last.ETag != ""
+	}
+	was, err := http.ParseTime(last.LastModified)
+	isStrong := last.ETag != "" && !strings.HasPrefix(last.ETag, "W/")
+	return isStrong || err != nil || changed.Equal(was)
 }
 
 // keepable is a header's value if it can be kept and sent back, or "".

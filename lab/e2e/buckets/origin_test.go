@@ -53,6 +53,7 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.asked[key]++
 	content := s.files[key]
 	s.mu.Unlock()
+	w.Header().Set("Cache-Control", lasting)
 	raw := func(answer string, hangUp bool) {
 		conn, _, _ := http.NewResponseController(w).Hijack()
 		defer conn.Close()

@@ -14,9 +14,15 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
+// lasting is what test origins say unless told otherwise, so that no copy falls due by itself.
+const lasting = "max-age=3600"
+
 // startOrigin gives a bucket an origin, and waits until every box knows.
 func (n network) startOrigin(bucket string, answer http.HandlerFunc, flags ...string) {
-	server := httptest.NewServer(answer)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", lasting)
+		answer(w, r)
+	}))
 	n.t.Cleanup(server.Close)
 	n.command(append([]string{"bucket", bucket, "--origin", server.URL}, flags...)...)
 	n.settle()

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,7 +36,7 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 		"private":        {"Cache-Control": {"max-age=60, Private"}},
 		"no-store":       {"Cache-Control": {"public", "no-store"}},
 		"cookie":         {"Set-Cookie": {"session=secret"}},
-		"private-login":  {"Cache-Control": {"private"}, "Location": {"/login;session=secret"}},
+		"cookie-login":   {"Set-Cookie": {"session=secret"}, "Location": {"/login;session=secret"}},
 		"public-cookie":  {"Set-Cookie": {"session=secret"}, "Cache-Control": {"public"}},
 		"lasting-cookie": {"Set-Cookie": {"session=secret"}, "Cache-Control": {"max-age=60"}},
 		"shared-cookie":  {"Set-Cookie": {"session=secret"}, "Cache-Control": {"s-maxage=60"}},
@@ -45,6 +46,7 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 	}
 	photo := harness.Noise("photo", 100_000)
 	var changed atomic.Bool
+	var sessions atomic.Int32
 	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		key := strings.TrimPrefix(r.URL.Path, "/static/")
 		if key == "new place" {
@@ -54,6 +56,12 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 			key = later
 		}
 		w.Header().Set("Cache-Control", "max-age=1")
+		if key == "session" {
+			w.Header().Set("Cache-Control", "private")
+			time.Sleep(100 * time.Millisecond) // so that readers' questions are merged
+			http.Redirect(w, r, fmt.Sprint("/static/login?session=", sessions.Add(1)), http.StatusFound)
+			return
+		}
 		if key == "photo" {
 			w.Header().Set("Etag", `"photo"`)
 			http.ServeContent(w, r, key, time.Time{}, bytes.NewReader(photo))
@@ -75,12 +83,26 @@ func TestOnlyWhatAnOriginMeantForEveryoneIsShared(t *testing.T) {
 	n.settle()
 
 	t.Run("an answer for one reader is not published", func(t *testing.T) {
-		for _, key := range []string{"private", "no-store", "cookie", "lasting-cookie", "private-login"} {
+		for _, key := range []string{"private", "no-store", "cookie", "lasting-cookie", "cookie-login"} {
 			harness.Must(t, box.Get("old/"+key).Refuses(http.StatusBadGateway))
 			if a := box.Get("-/versions/old/"+key, "Authorization", "Bearer "+n.Token); !strings.Contains(string(a.Body), `"objects":[]`) {
 				t.Errorf("%s: %s", a.Request, a.Body)
 			}
 		}
+	})
+	t.Run("a private redirect goes to one reader", func(t *testing.T) {
+		var given sync.Map
+		var readers sync.WaitGroup
+		for i := range 9 {
+			readers.Go(func() {
+				a := getWithoutFollowing(t, n.Boxes[i%len(n.Boxes)], "", "/old/session")
+				_, isShared := given.LoadOrStore(a.Header.Get("Location"), true)
+				if a.StatusCode != http.StatusFound || isShared {
+					t.Errorf("reader %d got %d, to %s", i, a.StatusCode, a.Header.Get("Location"))
+				}
+			})
+		}
+		readers.Wait()
 	})
 	t.Run("a public one is published without its cookie", func(t *testing.T) {
 		for _, key := range []string{"public-cookie", "shared-cookie"} {

@@ -111,9 +111,11 @@ func merge(headers []Header, more ...Header) []Header {
 	return merged
 }
 
+func isPath(line string) bool { return line[0] == '/' || isAbsolute(line) }
+
 // addHeadersLine takes a path, or one of the headers under it.
 func (r *Rules) addHeadersLine(l line) error {
-	if l.text[0] == '/' || isAbsolute(l.text) {
+	if isPath(l.text) {
 		path, err := parsePattern(withoutComment(l.text))
 		if err != nil {
 			return err

@@ -6,6 +6,9 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"golang.org/x/net/idna"
 )
 
 const (
@@ -201,8 +204,12 @@ func parseTarget(text string, from pattern) (redirect, error) {
 	}
 	to := redirect{rest: text}
 	if !withinSite {
-		to.host = u.Scheme + "://" + u.Host
-		to.rest = strings.TrimPrefix(text, to.host)
+		_, afterScheme, _ := strings.Cut(text, "://")
+		to.rest = afterScheme[strings.IndexAny(afterScheme+"/", "/?#"):]
+		to.host, err = asciiHost(u)
+		if err != nil {
+			return redirect{}, fmt.Errorf("%.60q is no host name: %w", u.Host, err)
+		}
 	}
 	for segment := range strings.SplitSeq(u.Path, "/") {
 		name := placeholderAt(segment)
@@ -211,6 +218,16 @@ func parseTarget(text string, from pattern) (redirect, error) {
 		}
 	}
 	return to, nil
+}
+
+// asciiHost gives a URL's scheme and authority, with a name in any script as DNS has it.
+func asciiHost(u *url.URL) (string, error) {
+	name := u.Hostname()
+	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+		return u.Scheme + "://" + u.Host, nil
+	}
+	ascii, err := idna.Lookup.ToASCII(name)
+	return u.Scheme + "://" + strings.Replace(u.Host, name, ascii, 1), err
 }
 
 func isAbsolute(text string) bool {

@@ -32,7 +32,7 @@ func Parse(files object.RuleFiles, hosts []string) (*Rules, error) {
 	}
 	r, err := parse(files)
 	if err == nil {
-		err = cmp.Or(r.checkWrappedValues(), r.checkLoops(hosts))
+		err = cmp.Or(checkPasted(files), r.checkWrappedValues(), r.checkLoops(hosts))
 	}
 	if err != nil {
 		return nil, err
