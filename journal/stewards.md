@@ -48,7 +48,8 @@ last commit's time apart, up to 100 ms. These are of five voters in simulated ti
 | 300 ms, 500 | 2,152 | 191 | 302 ms | 346 ms |
 
 A majority's signed head could ride on the commit, in place of `LedgerSave`. That was not built. Each follower would tell the leader of each sync, which is as many
-messages as it answers now, and they would all land on the leader, a hop later.
+messages as it answers now, and they would all land on the leader, a hop later. Writers ask the nearest stewards instead. Among 13 trusted boxes, 5 to 65 ms apart, with
+50 publishes a second through eight of them, that took the voters' 177 questions a second to none, and the median publish from 108 ms to 105.
 
 ## Raft's messages go first
 

@@ -18,8 +18,8 @@ import (
 // log won't do: nothing there shows that it was committed, so no recovery can use it.
 //
 // The leader and the writer's own box are two of them, unless they are one box. The rest are asked to say when they have got
-// so far. Voters come first, since Raft tells them of a commit as soon as the leader knows. The writes that a box hears of
-// together share their questions. See journal/signed-acknowledgement.md.
+// so far. Stewards come first, which spares the voters. The writes that a box hears of together
+// share their questions. See journal/signed-acknowledgement.md.
 
 const (
 	// saveTime is allowed for other boxes to hear of an entry and sync it.

@@ -113,17 +113,22 @@ func (s *savers) first(leader roster.Box, holders []roster.Box) []roster.Box {
 	return have[known:]
 }
 
-// nearestTrusted lists the voters, and then the other trusted boxes. It leaves out those that are
-// probably out of reach.
+// nearestTrusted lists the stewards that don't vote, then the voters, and then the other trusted
+// boxes. It leaves out those that are probably out of reach.
 func (s *savers) nearestTrusted() []roster.Box {
-	voters := s.catalog.Summary().VoterSet.Voters()
-	var spares []roster.Box
+	summary := s.catalog.Summary()
+	voters := summary.VoterSet.Voters()
+	var stewards, spares []roster.Box
 	for _, m := range s.catalog.Roster().Trusted() {
-		if !slices.Contains(voters, m.Box) {
+		switch {
+		case slices.Contains(voters, m.Box):
+		case slices.Contains(summary.Stewards, m.Box):
+			stewards = append(stewards, m.Box)
+		default:
 			spares = append(spares, m.Box)
 		}
 	}
-	return append(s.nearestFirst(voters), s.nearestFirst(spares)...)
+	return slices.Concat(s.nearestFirst(stewards), s.nearestFirst(voters), s.nearestFirst(spares))
 }
 
 // nearestFirst sorts boxes in place, and leaves out those that are probably out of reach.

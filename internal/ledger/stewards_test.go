@@ -74,3 +74,23 @@ func TestADeadVotersSeatGoesToTheOnlyBoxThatTakesNoUploads(t *testing.T) {
 		n.within(20*time.Second, "the idle box votes", func() bool { return slices.Contains(n.status().Voters, idle) })
 	})
 }
+
+func TestNoVoterIsAskedToSaveAWriteWhileStewardsAnswer(t *testing.T) {
+	simulate(t, shape{sites: 8, boxes: 1}, func(n *network) {
+		voters := n.status().Voters
+		spares := without(n.all, voters...)
+		n.awaitStewards(5*time.Second, spares)
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerSave && slices.Contains(voters, to) {
+				n.Errorf("%s asked %s", from, to)
+			}
+			return true
+		})
+		for _, box := range n.all {
+			n.publish(box, "maps/a")
+		}
+		n.SetFilter(nil)
+		n.kill(spares...)
+		n.publish(voters[0], "maps/a")
+	})
+}
