@@ -70,8 +70,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 | bug | what went wrong |
 | --- | --- |
-| [abandoned-write-follows-a-lingering-one](abandoned-write-follows-a-lingering-one.md) | an abandoned put passed a confirmed one, behind an earlier put whose client left later |
 | [abandoned-s3-copy-takes-a-later-source](abandoned-s3-copy-takes-a-later-source.md) | a copy that its client had left published a later, private version |
+| [abandoned-write-follows-a-lingering-one](abandoned-write-follows-a-lingering-one.md) | an abandoned put passed a confirmed one, behind an earlier put whose client left later |
 | [dash-manifest-falls-ever-further-behind](dash-manifest-falls-ever-further-behind.md) | a live manifest lost a second in every two |
 | [deploy-publishes-what-an-included-ignore-list-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` misread an ignore list, and published what it covered |
 | [deploy-that-renames-a-service-runs-a-retry-again](deploy-that-renames-a-service-runs-a-retry-again.md) | a retry was run again once a deploy had led its path to another module |
@@ -79,12 +79,14 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [expiry-holds-nothing-of-a-retired-origin](expiry-holds-nothing-of-a-retired-origin.md) | an expiry deleted every copy of files that had outlasted their origin |
 | [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of the trash gets 507, and the way out needed a restart |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js had a speed for its verdict |
+| [ipv6-rider-gets-no-boxes](ipv6-rider-gets-no-boxes.md) | a rider was offered no box, or one that it could not reach |
 | [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
-| [ipv6-rider-gets-no-boxes](ipv6-rider-gets-no-boxes.md) | a rider was offered no box, or one that it could not reach |
-| [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
-| [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
+| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
+| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own |
+| [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
+| [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
 | [origin-304-is-not-compared-with-the-copy](origin-304-is-not-compared-with-the-copy.md) | a 304 renewed withdrawn bytes, or an old type |
 | [origin-age-is-dropped-at-the-s3-port](origin-age-is-dropped-at-the-s3-port.md) | what had 10 s left was given 600 |
 | [origin-apt-mirror-mixes-two-indexes](origin-apt-mirror-mixes-two-indexes.md) | an answer with no lifetime was kept for an hour |
@@ -92,25 +94,20 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-on-port-80-sends-readers-to-itself](origin-on-port-80-sends-readers-to-itself.md) | a redirect sent readers to the origin's own address |
 | [origin-uncached-redirect-is-502](origin-uncached-redirect-is-502.md) | a `no-store` or `private` redirect became 502 |
 | [origin-vary-star-is-missed-in-a-list](origin-vary-star-is-missed-in-a-list.md) | an answer that could not be reused was |
-| [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
-| [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
-| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
-| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own |
-| [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
-| [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
 | [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version |
+| [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
 | [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |
 | [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
 | [revocations-take-the-last-trash](revocations-take-the-last-trash.md) | two quick revocations could take both copies of a trash file |
 | [rollback-in-mid-upgrade-refuses-publishes](rollback-in-mid-upgrade-refuses-publishes.md) | a message for `lost+found`'s order could turn a publish into a 503 |
 | [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid |
-| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` |
 | [s3-copy-takes-a-plus-for-another-key](s3-copy-takes-a-plus-for-another-key.md) | a copy got another key's bytes |
 | [s3-range-is-refused-after-an-identical-upload](s3-range-is-refused-after-an-identical-upload.md) | a range got 412 for bytes that never changed |
 | [s3-undo-leaves-no-object](s3-undo-leaves-no-object.md) | `mc undo` said "reverted", and the name was 404 |
 | [s3-unfinished-uploads-are-not-listed-by-folder](s3-unfinished-uploads-are-not-listed-by-folder.md) | `mc ls --incomplete` got 501 |
 | [site-location-is-not-escaped](site-location-is-not-escaped.md) | a `Location` had raw bytes |
 | [site-pasted-path-matches-nothing](site-pasted-path-matches-nothing.md) | a pasted rule was deployed, and matched nothing |
+| [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` |
 | [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
 | [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 |
 
