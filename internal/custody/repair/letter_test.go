@@ -12,26 +12,26 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const firstLeader = roster.Box("s0-0")
-
-// publishFarFromLeader makes a version that the leader does not hold, and then leaves no box connected to any other.
-func publishFarFromLeader(n *custodytest.Network) object.Record {
+// publishFarFromStewards makes a version whose last holder is no steward, and then leaves no box
+// connected to any other.
+func publishFarFromStewards(n *custodytest.Network) object.Record {
 	for {
-		if rec := n.Publish(1, 2000)[0]; !slices.Contains(rec.Holders, firstLeader) {
+		rec := n.Publish(1, 2000)[0]
+		if !slices.Contains(n.Stewards(), rec.Holders[2]) {
 			n.SetCold(true)
 			return rec
 		}
 	}
 }
 
-func TestABoxThatIsNotConnectedToTheLeaderMovesACopyByLettersAlone(t *testing.T) {
+func TestABoxThatIsNotConnectedToAnyStewardMovesACopyByLettersAlone(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-		rec := publishFarFromLeader(n)
+		rec := publishFarFromStewards(n)
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
 			return m.Kind != peer.KindMove && m.Kind != peer.KindCustodyReport
 		})
 		from := rec.Holders[2]
-		to := without(n.Names(rec.Holders...), firstLeader)[0]
+		to := without(n.Names(rec.Holders...), n.Stewards()...)[0]
 		if err := n.Box(from).Repairer.HandOn(t.Context(), rec, to); err != nil {
 			t.Fatal(err)
 		}
@@ -44,9 +44,9 @@ func TestABoxThatIsNotConnectedToTheLeaderMovesACopyByLettersAlone(t *testing.T)
 
 func TestARelayCanNeitherPutAnotherNameToALetterNorUseItTwice(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-		rec := publishFarFromLeader(n)
+		rec := publishFarFromStewards(n)
 		from := rec.Holders[2]
-		to := without(n.Names(rec.Holders...), firstLeader)[0]
+		to := without(n.Names(rec.Holders...), n.Stewards()...)[0]
 		var letter peer.Message
 		var first sync.Once
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
@@ -81,12 +81,12 @@ func TestARelayCanNeitherPutAnotherNameToALetterNorUseItTwice(t *testing.T) {
 	})
 }
 
-func TestABoxWhoseLettersAreDroppedDialsTheLeader(t *testing.T) {
+func TestABoxWhoseLettersAreDroppedDialsItsSteward(t *testing.T) {
 	scenario(t, 4, 2, func(t *testing.T, n *custodytest.Network) {
-		rec := publishFarFromLeader(n)
+		rec := publishFarFromStewards(n)
 		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool { return m.Kind != peer.KindLetter })
 		from := rec.Holders[2]
-		if err := n.AskToMove(rec, from, without(n.Names(rec.Holders...), firstLeader)[0]); err != nil {
+		if err := n.AskToMove(rec, from, without(n.Names(rec.Holders...), n.Stewards()...)[0]); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(deadline)
@@ -96,7 +96,7 @@ func TestABoxWhoseLettersAreDroppedDialsTheLeader(t *testing.T) {
 	})
 }
 
-func TestAHolderThatAsksOnlyTheLeaderCannotFillAnotherBoxWithMoves(t *testing.T) {
+func TestAHolderThatAsksOnlyTheStewardsCannotFillAnotherBoxWithMoves(t *testing.T) {
 	scenario(t, 4, 1, func(t *testing.T, n *custodytest.Network) {
 		const (
 			small = roster.Box("s3-0")

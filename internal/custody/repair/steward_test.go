@@ -9,7 +9,16 @@ import (
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
+
+func isReportOfSilence(m peer.Message) bool {
+	type report struct {
+		Silent map[roster.Box]uint64 `cbor:"1,keyasint"`
+	}
+	r, _ := wire.Decode[report](m.Body) // any other message has none
+	return m.Kind == peer.KindCustodyReport && len(r.Silent) > 0
+}
 
 func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T) {
 	scenario(t, 30, 1, func(t *testing.T, n *custodytest.Network) {
@@ -27,7 +36,7 @@ func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T)
 			if m.Kind == peer.KindSecondProbe && !slices.Contains(n.Stewards(), to) {
 				t.Errorf("%s, which is no steward, was asked for a second opinion", to)
 			}
-			if m.Kind == peer.KindCustodyReport && n.Log.CustodyEntries() == 0 {
+			if isReportOfSilence(m) {
 				if other, hasTold := told[from]; hasTold && other != to {
 					t.Errorf("%s told both %s and %s", from, other, to)
 				}
