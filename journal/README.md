@@ -58,6 +58,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version. **Replaced** in part by bounded-cookie.
 - [doors](doors.md): what leaked by host names, listings, two parsers, DNS and a wrong clock
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
+- [publish-flood](publish-flood.md): telling a burst of publishes from an overload
 - [after-an-overload](after-an-overload.md): held reads that outlasted a flood, and refusals that kept a box from the ledger
 - [overload](overload.md): a collapse when boxes are short of CPU. **Replaced** in part by decision 7.
 

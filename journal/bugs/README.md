@@ -18,7 +18,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after many elections, a cut-off box refuses a client with cookies every name that it has read | `TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged` |
 | [end-of-upgrade-lets-an-s3-range-join-two-versions](end-of-upgrade-lets-an-s3-range-join-two-versions.md) | a download that spanned an expiry and the end of an upgrade joined two versions | `TestANameThatWasForgottenBeforeFormat5CountsForGood` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [fast-links-overload-waits-at-the-gate](fast-links-overload-waits-at-the-gate.md) | publishes wait for longer and longer, and are not refused | `TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
@@ -77,6 +76,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [deploy-that-renames-a-service-runs-a-retry-again](deploy-that-renames-a-service-runs-a-retry-again.md) | a retry was run again once a deploy had led its path to another module |
 | [encoder-gives-its-token-to-anyone](encoder-gives-its-token-to-anyone.md) | the guide's ffmpeg command checked no certificate |
 | [expiry-holds-nothing-of-a-retired-origin](expiry-holds-nothing-of-a-retired-origin.md) | an expiry deleted every copy of files that had outlasted their origin |
+| [fast-links-overload-waits-at-the-gate](fast-links-overload-waits-at-the-gate.md) | publishes waited for longer and longer, and were not refused |
 | [held-files-refuse-a-publish-that-fits](held-files-refuse-a-publish-that-fits.md) | an upload that needs the room of the trash gets 507, and the way out needed a restart |
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js had a speed for its verdict |
 | [ipv6-rider-gets-no-boxes](ipv6-rider-gets-no-boxes.md) | a rider was offered no box, or one that it could not reach |
@@ -94,6 +94,13 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-on-port-80-sends-readers-to-itself](origin-on-port-80-sends-readers-to-itself.md) | a redirect sent readers to the origin's own address |
 | [origin-uncached-redirect-is-502](origin-uncached-redirect-is-502.md) | a `no-store` or `private` redirect became 502 |
 | [origin-vary-star-is-missed-in-a-list](origin-vary-star-is-missed-in-a-list.md) | an answer that could not be reused was |
+| [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
+| [publish-flood-never-ends](publish-flood-never-ends.md) | a flood of 15 s stopped a box's publishing for good |
+| [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
+| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
+| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own |
+| [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
+| [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
 | [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version |
 | [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
 | [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |

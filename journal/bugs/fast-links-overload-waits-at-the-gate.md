@@ -6,8 +6,8 @@
 
 **Cause.** The gate's line has no end so long as it moves, and the link then has no line of its own.
 
-**Open.** No limit at the gate was tried. It would also refuse bursts that wait only for slow clients, or for one name's writes, and those are meant to be taken.
+**Fix.** The gate [tells an overload from a burst](../publish-flood.md) by its line's growth, and then holds only what it can serve soon.
 
-**Test.** `TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn` is expected to fail.
+**Test.** `TestAnOverloadOfASlowLinkIsAnsweredInTimeThoughThatTakesAllThatIsLetIn` in `internal/httpd/intake`. The test that was expected to fail had a model of the gate, and this has the gate.
 
-**Cost.** None.
+**Cost.** An import whose width grows for four seconds is refused in part.

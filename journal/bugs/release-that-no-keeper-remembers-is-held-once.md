@@ -11,3 +11,6 @@
 **Test.** `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` is expected to fail.
 
 **Cost.** None.
+
+**Since considered,** and not built. A bounded list of what rules erased would cover two minutes of a fast stream, and cost every box a write for each expiry. A list of what publishers erased is small,
+but most floor files don't show that they were ever committed, so it would spread failed uploads too. It needs rows for the trash in the ledger.

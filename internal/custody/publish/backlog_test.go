@@ -15,7 +15,6 @@ import (
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -251,16 +250,6 @@ func TestAnOverloadedPublisherAnswersInTimeThoseWhoWaitAtItsGate(t *testing.T) {
 			t.Errorf("with %d places, %d were saved in time, and %d answered late", places, saved, late)
 		}
 	}
-}
-
-func TestAnOverloadedPublisherAnswersInTimeThoughItsLinkTakesAllThatItsGateLetsIn(t *testing.T) {
-	t.Parallel()
-	var symptom error
-	_, late := overloadThroughGate(t, 4)
-	if late > 0 {
-		symptom = fmt.Errorf("%d were answered late", late)
-	}
-	knownbug.Expect(t, "fast-links-overload-waits-at-the-gate", symptom)
 }
 
 // A longLink is a publisher's network, which is never full, and on which a call takes several round trips.

@@ -3,8 +3,9 @@
 //
 // The ledger judges a write at its commit, and the client chooses when that is. Until then the upload holds a connection that
 // is never evicted, memory here, and its declared length on three disks. So each of those is shared out by token, and a bucket's
-// open uploads must fit its quota (rules.go). Whoever is over waits with the body in its socket,
-// or gets 503 if the line is full (wait.go).
+// open uploads must fit its quota (rules.go).
+// Whoever is over waits with the body in its socket (queues.go, wait.go), or gets 503 if the line
+// is full or overloaded (line.go).
 // An upload that has been let in must keep moving, and ends with its token (pass.go).
 package intake
 

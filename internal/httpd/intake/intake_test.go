@@ -48,7 +48,7 @@ func (r *rig) end() {
 	}
 	synctest.Wait()
 	b := &r.door.gate.books
-	if left := len(b.waiting) + len(b.memory.byToken) + len(b.disk.byToken) + len(b.byBucket) + len(r.door.places.byToken); left > 0 {
+	if left := len(b.queues) + len(b.rota) + b.short.waiting + b.long.waiting + len(b.memory.byToken) + len(b.disk.byToken) + len(b.byBucket) + len(r.door.places.byToken); left > 0 {
 		r.t.Errorf("the books still have %+v, and the door %+v", b, r.door)
 	}
 }

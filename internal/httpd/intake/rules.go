@@ -1,6 +1,9 @@
 package intake
 
-import "slices"
+import (
+	"container/list"
+	"time"
+)
 
 const (
 	// smallBytes of a body are gathered in memory before any disk is asked for room.
@@ -55,28 +58,17 @@ type uploadNeed struct {
 	memoryBytes, diskBytes int64
 	// quotaBytes is what was left of the bucket's quota when the upload came.
 	quotaBytes int64
-	// admitted is closed once the claim is met.
-	admitted chan struct{}
-	// hasMovedUp is set whenever an earlier claim of its token is met.
-	hasMovedUp bool
-}
-
-// waitsBehind reports whether c must wait for whatever an earlier claim does.
-func (c *uploadNeed) waitsBehind(earlier *uploadNeed) bool {
-	sameDisk := c.bucket == earlier.bucket && (c.diskBytes > 0) == (earlier.diskBytes > 0)
-	return sameDisk && c.token == earlier.token && c.isShort() == earlier.isShort()
+	// isRetry is set if its client says that it has tried before.
+	isRetry bool
+	// verdict is sent one value at most, and has room for it.
+	verdict chan verdict
+	// queue and place are set while it waits, and isMet while it is being read.
+	queue *queue
+	place *list.Element
+	isMet bool
 }
 
 func (c *uploadNeed) isShort() bool { return c.memoryBytes < memoryFor(-1) }
-
-func (c *uploadNeed) isAdmitted() bool {
-	select {
-	case <-c.admitted:
-		return true
-	default:
-		return false
-	}
-}
 
 // memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
 // own, or a playlist would wait for as long as the token's long uploads took over their slow links.
@@ -99,33 +91,46 @@ func memoryFor(size int64) int64 {
 type books struct {
 	memory, disk pool
 	byBucket     map[string]int64 // disk
-	waiting      []*uploadNeed    // in order of arrival
+	short, long  line
+	queues       map[queueKey]*queue
+	// rota has the same queues, in the order of their turns.
+	rota []*queue
 }
 
 func newBooks(diskBytes int64) books {
-	return books{memory: newPool(memoryBytes), disk: newPool(diskBytes), byBucket: map[string]int64{}}
-}
-
-// join admits a claim, or puts it in line.
-func (b *books) join(c *uploadNeed) {
-	b.waiting = append(b.waiting, c)
-	b.advance()
+	return books{
+		memory:   newPool(memoryBytes),
+		disk:     newPool(diskBytes),
+		byBucket: map[string]int64{},
+		queues:   map[queueKey]*queue{},
+	}
 }
 
 func (b *books) meet(c *uploadNeed) {
 	b.memory.add(c.memoryShare(), c.memoryBytes)
 	b.addDisk(c, c.diskBytes)
-	close(c.admitted)
+	c.isMet = true
+	c.verdict <- verdict{isAdmitted: true}
 }
 
-// leave ends a claim, whether it was met or not. Call advance next.
-func (b *books) leave(c *uploadNeed) {
-	if i := slices.Index(b.waiting, c); i >= 0 {
-		b.waiting = slices.Delete(b.waiting, i, i+1)
-	} else {
+// leave ends a claim, whether it was met or not, and admits whoever then can be.
+// wasServed is false if the upload was dropped before any work was done for it.
+func (b *books) leave(c *uploadNeed, wasServed bool, now time.Time) {
+	l := b.lineOf(c)
+	b.review(l, now)
+	switch {
+	case c.queue != nil:
+		b.dequeue(c)
+	case c.isMet:
 		b.memory.add(c.memoryShare(), -c.memoryBytes)
 		b.addDisk(c, -c.diskBytes)
+	default:
+		return
 	}
+	if wasServed {
+		l.ended++
+	}
+	b.advance()
 }
 
 // shrink lowers the memory of a claim that has been met, and admits whoever then can be.
@@ -150,26 +155,6 @@ func (b *books) grow(c *uploadNeed, toBytes int64) bool {
 func (b *books) addDisk(c *uploadNeed, more int64) {
 	b.disk.add(c.token, more)
 	addTo(b.byBucket, c.bucket, more)
-}
-
-// advance admits whoever can be. Nobody passes an earlier upload that waits for the same thing, or a large one would never have its turn.
-func (b *books) advance() {
-	short := shortages{}
-	var stuck *uploadNeed
-	var moving []string // tokens
-	b.waiting = slices.DeleteFunc(b.waiting, func(c *uploadNeed) bool {
-		isMoving := slices.Contains(moving, c.token)
-		if stuck != nil && c.waitsBehind(stuck) || !b.canMeet(c, short) { // the first spares a long line the reckoning
-			stuck = c
-			c.hasMovedUp = c.hasMovedUp || isMoving
-			return false
-		}
-		if !isMoving {
-			moving = append(moving, c.token)
-		}
-		b.meet(c)
-		return true
-	})
 }
 
 // shortages are the things that earlier claims wait for.

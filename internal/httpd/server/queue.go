@@ -26,6 +26,8 @@ type queue struct {
 	silent    *lobby
 	shortcut  *shortcut
 	patient   chan pendingConn
+	// isFloodWrite may be nil.
+	isFloodWrite func(pendingConn, []byte) bool
 	// isOverdue may be nil.
 	isOverdue func(pendingConn) bool
 	// patientsTurn is set when the last to be begun was from the other line.
@@ -97,6 +99,10 @@ func (q *queue) setAside(n pendingConn) bool {
 		return true
 	}
 	if q.isOverdue != nil && q.isOverdue(n) && needsItsClient(first) && !saysItCanWait(first) {
+		turnAway(n, first)
+		return true
+	}
+	if q.isFloodWrite != nil && q.isFloodWrite(n, first) {
 		turnAway(n, first)
 		return true
 	}

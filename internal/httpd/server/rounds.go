@@ -38,6 +38,7 @@ type rounds struct {
 	pipeIn, pipeOut *os.File
 	isFull          atomic.Bool
 	relent          *time.Timer
+	lateWrites      lateWrites
 	// refusedAt is the end of the last round in which most answers were refusals.
 	refusedAt time.Time
 }

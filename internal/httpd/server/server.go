@@ -136,6 +136,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	multiplexer := h2.NewServer(port, &s.stacks)
 	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
 	waiting := newQueue(s.limiter, newcomers, silent, passing)
+	waiting.isFloodWrite = s.rounds.isFloodWrite
 	waiting.isOverdue = s.isOverdue
 	var admitting sync.WaitGroup
 	admitting.Go(func() {

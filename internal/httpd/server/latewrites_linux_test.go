@@ -1,0 +1,69 @@
+package server
+
+import (
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/httpd/exchange"
+)
+
+func TestWritesThatAreLateAtThePortAreTurnedAwayOnlyInAFloodThatIsFailing(t *testing.T) {
+	for name, c := range map[string]struct {
+		writes                            int
+		isRefusing, haveLeft, wantRefused bool
+	}{
+		"a burst":                       {writes: 2 * floodWrites},
+		"a few among refused reads":     {writes: floodWrites, isRefusing: true},
+		"a flood that the gate refuses": {writes: 2 * floodWrites, isRefusing: true, wantRefused: true},
+		"a flood whose clients give up": {writes: 2 * floodWrites, haveLeft: true, wantRefused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			newcomers := make(chan pendingConn, c.writes)
+			var last net.Conn
+			for range c.writes {
+				last = dial(t, listener.Addr().String())
+				io.WriteString(last, "xPUT /live/1 HTTP/1.1\r\nContent-Length: 1\r\n\r\n1")
+				tcp, err := listener.AcceptTCP()
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer tcp.Close()
+				tcp.Read(make([]byte, 1)) // so the request has come
+				if c.haveLeft {
+					last.(*net.TCPConn).CloseWrite()
+				}
+				newcomers <- pendingConn{tcp: tcp, accepted: time.Now().Add(-headerTimeout)}
+			}
+			close(newcomers)
+
+			r := &rounds{Server: &Server{timeouts: exchange.Timeouts{Header: headerTimeout}}}
+			if c.isRefusing {
+				r.refusedAt = time.Now()
+			}
+			waiting := newQueue(connlimit.New(connlimit.Limits{Connections: 1000, Bytes: 1 << 30}), newcomers, new(lobby), new(lobby))
+			waiting.isFloodWrite = r.isFloodWrite
+			begun := 0
+			for _, open := waiting.next(); open; _, open = waiting.next() {
+				begun++
+			}
+			if (begun < c.writes) != c.wantRefused {
+				t.Fatalf("%d of %d were begun", begun, c.writes)
+			}
+			if c.wantRefused {
+				answer, _ := io.ReadAll(last)
+				if !strings.HasPrefix(string(answer), "HTTP/1.1 503") {
+					t.Errorf("the last was told %q", answer)
+				}
+			}
+		})
+	}
+}

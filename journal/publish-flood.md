@@ -1,0 +1,40 @@
+# A flood of publishes
+
+## The problem
+
+A box that took 300 small publishes a second was sent 2,400 more for 15 s, by clients that wait 10 s. An independent check found that it acknowledged nothing for the 37 to 55 s watched afterwards,
+and reached 1.1 to 1.9 GB. The gate's line was bounded only by the port's memory, and kept uploads whose clients had left. Each arrival and departure walked all of it under one lock, which each waiter took every second.
+
+## The design
+
+- **Queues, of which only the heads are looked at.** There is one for each token, size class and bucket, and they take turns. A waiter takes no lock.
+- **A burst waits, and an overload is refused.** Length can't tell them apart: an import that is 3,000 wide has a long line for as long as it runs, and must not be refused. But its line is long from the start.
+  So a line is overloaded once it holds over 3 s of work and has grown by a tenth in four reviews, a second apart, or 32 clients have given up in it.
+- **In an overload** the line holds 1.5 s of work, by its measured rate, shared equally among its queues. A slow line may hold 15 s of work, up to 256 uploads. The rest get 503 at once, and retries at half that length.
+  Uploads whose clients have left are dropped only then, since an encoder sends a whole request and leaves.
+- **Refusals are paced.** Past 2,000 a second, each waits a second. Clients that retry at once would otherwise spend the box's CPU on being refused.
+- **The port turns a flood's late writes away.** Refused clients connect again, and the port begins newcomers only as fast as its rounds allow.
+
+## What each part gains
+
+Five real boxes and the client shared three cores of a machine with a load of 200 to 400, so the rates are low. Each row is one run of the flood above.
+
+| | saved a second in the flood | median answer in its last second | usual answers again after | peak memory |
+| --- | --: | --: | --: | --: |
+| the gate alone | 500 to 860 | 5.6 s, and then 8.4 | 12 s | 279 MB |
+| with the port | 550 to 800 | 1.0 s | 3 s | 237 MB |
+
+The first guess was that the gate would be enough. In simulation it was. On real boxes its line stayed short, and a second one grew in the port, where writes were never turned away.
+In two more runs of the gate alone, nothing was acknowledged in time for 15 s. In the one that was timed, the client had itself stalled.
+
+## Options that were set aside
+
+- **A fixed cap of 512,** which the independent check tried, recovered within 5 s. It would refuse wide imports that are taken today.
+- **Serving the newest first** would be prompt sooner, but a playlist waits for the segments that came before it. Only the cut at an overload's start drops the oldest.
+- **Refusing by the wait alone** can't be told from a slow machine under a wide import.
+
+## Limits
+
+A flood is let in for its first four seconds. An import whose width grows for that long is taken for one, and is refused in part.
+The port knows nothing of buckets, so there a flood also costs other publishers that open new connections.
+All tokens share the verdict, so during one token's flood another's wide import is cut to its share too.
