@@ -101,6 +101,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [trust](trust.md): joining, and what a stolen box can do
 - [cuts-by-site](cuts-by-site.md): learning of a cut once, dials that only success multiplies, and held reads that wait for an event
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
+- [beats](beats.md): a box that loses freshness asks less; proofs by challenge alone, at a rate that the receiver sets
 - [signed-freshness](signed-freshness.md): a stolen parent can no longer say that there is no news; challenges that set a clock, and not one for each renewal
 - [ledger-batches](ledger-batches.md): two wake-ups a second for fifty publishes, and none of the wait for those who can't
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.

@@ -1,5 +1,7 @@
 # Signing the word that there is no news
 
+The learnt clocks described here have since gone: see [beats](beats.md).
+
 ## The problem
 
 Entries were signed, and freshness was not. A stolen box could tell those below it in the ledger's tree that nothing had happened. They

@@ -35,11 +35,6 @@ func (n *network) pollsOfVoters(span time.Duration, passes func(peer.Message) bo
 	return polls.Load()
 }
 
-// growBudgets floods the voters until they give confirmations as fast as they are asked.
-func (n *network) growBudgets() {
-	n.pollsOfVoters(12*time.Second, func(peer.Message) bool { return true })
-}
-
 func TestConfirmationsThatAreLateOrFailCostTheVotersNoMoreThanPromptOnes(t *testing.T) {
 	t.Parallel()
 	all := func(peer.Message) bool { return true }
@@ -53,7 +48,6 @@ func TestConfirmationsThatAreLateOrFailCostTheVotersNoMoreThanPromptOnes(t *test
 		t.Run(name, func(t *testing.T) {
 			simulate(t, shape{sites: 3, boxes: 30, trusted: func(_, box int) bool { return box == 0 }}, func(n *network) {
 				const span = 4 * time.Second
-				n.growBudgets()
 				prompt := n.pollsOfVoters(span, all)
 				n.SetRTT(func(a, b roster.Site) time.Duration {
 					if a == b {

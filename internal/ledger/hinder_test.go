@@ -35,10 +35,11 @@ func TestAParentThatAnswersChallengesAndRetainsEntriesDoesNotKeepABoxFromItsBack
 		defer n.Kill(thief)
 		n.steal(thief, func(poll fields, askLeader func(fields) (fields, error)) (fields, error) {
 			truth, err := askLeader(poll)
-			if truth[proofKey] == nil {
-				return nil, err
+			lie := fields{positionKey: poll[positionKey], confirmedKey: wire.Encode(true)}
+			if truth[proofKey] != nil {
+				lie[proofKey] = truth[proofKey]
 			}
-			return fields{positionKey: poll[positionKey], confirmedKey: wire.Encode(true), proofKey: truth[proofKey]}, nil
+			return lie, err
 		})
 		for second := range 40 {
 			if err := n.at(victim).confirm(time.Second); err != nil {

@@ -1,19 +1,16 @@
 package ledger_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-func TestKnownIssueLinksThatAreAllLateAreGivenFewMorePolls(t *testing.T) {
-	var symptom error
+func TestLinksThatAreAllLateAreGivenFewMorePolls(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		play(t, shape{sites: 12, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
@@ -29,9 +26,8 @@ func TestKnownIssueLinksThatAreAllLateAreGivenFewMorePolls(t *testing.T) {
 			n.SetRTT(func(_, _ roster.Site) time.Duration { return 3 * time.Second })
 			time.Sleep(30 * time.Second)
 			if late := polls.Load(); late > calm*3/2 {
-				symptom = fmt.Errorf("%d polls were sent, and %d when calm", late, calm)
+				t.Errorf("%d polls were sent, and %d when calm", late, calm)
 			}
 		})
 	})
-	knownbug.Expect(t, "late-links-are-kept-full", symptom)
 }

@@ -59,6 +59,8 @@ type network struct {
 	noteDirs sync.Map
 	// cramped has the boxes whose file systems are full.
 	cramped sync.Map
+	// lagging has the boxes whose work waits for a processor, which in simulated time none does.
+	lagging sync.Map
 	// recovered has the boxes whose next start is the one that follows a forced recovery.
 	recovered sync.Map
 
@@ -183,6 +185,12 @@ func (n *network) config(box roster.Box) ledger.Config {
 	c.Cramped = func() bool {
 		_, cramped := n.cramped.Load(box)
 		return cramped
+	}
+	c.Lag = func() time.Duration {
+		if _, lags := n.lagging.Load(box); lags {
+			return time.Second
+		}
+		return 0
 	}
 	for _, seed := range n.all[:min(3, len(n.all))] {
 		c.Seeds = append(c.Seeds, n.members[seed])

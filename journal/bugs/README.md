@@ -29,7 +29,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
-| [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | `TestKnownIssueLinksThatAreAllLateAreGivenFewMorePolls` |
+| [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
 | [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |
 | [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` |
@@ -61,7 +61,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
-| [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box can play back the time that a guest has lost | `TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
 
@@ -117,6 +116,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [stolen-box-has-a-released-version-adopted](stolen-box-has-a-released-version-adopted.md) | in an upgraded network, a stolen box can put a released version in `lost+found` |
 | [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
 | [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 |
+| [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box could play back the time that a virtual machine had lost |
 
 ## Ended with format 5
 

@@ -15,6 +15,6 @@ A calm one sent about 30, 180 and 20. A box whose confirmation is overdue asks s
 | A box that is 250 ms late holds no trials, opens no lanes, and is three times as slow to replace a connection. It would never find one very slow peer. | 300 in 91 s, in one run |
 | The same, but only for other sites, only while two are late and none is prompt, and with a round of probes every 10 s. Probes stayed at 1,100 a second. | 206 and 24, in two runs of 150 s |
 
-**Test.** `TestKnownIssueLinksThatAreAllLateAreGivenFewMorePolls` in `internal/ledger` is expected to fail. It shows only the polls, which grow fourfold.
+**Test.** The polls, which grew fourfold, [are mended](../beats.md): `TestLinksThatAreAllLateAreGivenFewMorePolls` in `internal/ledger`. The probes have no test.
 
 **Cost.** None.

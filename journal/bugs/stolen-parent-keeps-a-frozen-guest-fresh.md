@@ -4,11 +4,13 @@
 
 **Showed.** In simulation, a box took statements for news a minute after its last challenge. If its host had stopped all its clocks, those could be as old as the pause was long, and it would serve old versions unmarked.
 
-**Cause.** A box learns a trusted box's clock by one challenge, and then dates each statement by its own clock.
+**Cause.** A box learnt a trusted box's clock by one challenge, and then dated each statement by its own clock.
 
-**Open.** One fix was tried: what a challenge shows expired after 9 s, and a box challenged again after 5 s. The test's symptom went, and the tests of `internal/ledger` passed. No message changed.
-It shortens the fault, and does not end it: by reckoning, the last statement is believed for 9 s more, so 18 s in all. Keeping to 9 s, with a lease of 7 s, needs a challenge about every 2 s.
-It was left out, since it has not been run at scale, on thin links or in an upgrade. Every ordinary box would challenge every 5 s in place of every few minutes, and trusted boxes would sign the answers.
-[The design](../signed-freshness.md) avoids that load, and overloaded voters are what made [4,000 boxes collapse](../../docs/SCALE.md). A guest whose uptime runs through the pause is [not affected](suspended-signer-played-back.md).
+**Fix.** No clock is learnt. A statement counts only for the box whose challenge it answers, and for no moment after that was drawn: see [beats](../beats.md).
+So a 404 is never confirmed by playing back, and the lease ends at most 9 s after the machine runs again. Nothing on such a machine can show the pause sooner.
 
-**Test.** `TestAGuestWhoseClocksWereAllStoppedTakesNothingOldForNewsAfterNineSeconds` in `internal/ledger/follow` is expected to fail.
+An earlier try let a learnt clock expire after 9 s. That shortened the fault to 18 s, and was left out.
+
+**Test.** `TestStatementsThatAnswerNoneOfABoxsChallengesKeepItFreshForNineSecondsAtMost` in `internal/ledger`.
+
+**Cost.** A challenge from each ordinary box every 2 s, merged up the tree.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/proof"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -24,8 +23,10 @@ const (
 type round struct {
 	challenges []proof.Challenge
 	askers     map[roster.Box]int
-	// renew is set if anyone needs a confirmation that is newer than the round, and not only a reading of the signer's clock.
+	// renew is set if anyone needs a confirmation that is newer than the round, and not only proof of the last.
 	renew bool
+	// opened is when the first asker joined.
+	opened time.Time
 	// folded is what is sent, and drawn is when it was made.
 	folded proof.Challenge
 	drawn  time.Time
@@ -36,7 +37,7 @@ type round struct {
 }
 
 func newRound() *round {
-	return &round{askers: map[roster.Box]int{}, answered: make(chan struct{})}
+	return &round{opened: time.Now(), askers: map[roster.Box]int{}, answered: make(chan struct{})}
 }
 
 // add reports whether there was room for a challenge.
@@ -58,15 +59,15 @@ func (r *round) close() {
 	r.folded = proof.Fold(r.challenges)
 }
 
-// isServedBy reports whether a genuine answer is of use to the askers, from a box that has got so far. A stolen parent can
-// pass a round on as one that needs no renewal, keep back the entries that the answer names, or pad it with challenges of its own.
-func (r *round) isServedBy(p proof.Proof, position object.Version) bool {
+// isServedBy reports whether a genuine answer is of use to the askers. A stolen parent can pass a
+// round on as one that needs no renewal, or pad it with challenges of its own.
+func (r *round) isServedBy(p proof.Proof) bool {
 	renewed := !r.renew || p.Statement.Complete >= p.Statement.Challenged
 	pathChallenges := 0
 	for _, batch := range p.Path {
 		pathChallenges += len(batch)
 	}
-	return renewed && position >= p.Statement.Position && pathChallenges <= maxPathChallenges
+	return renewed && pathChallenges <= maxPathChallenges
 }
 
 // finish gives the askers the first answer that comes, and reports whether this is it.

@@ -85,6 +85,33 @@ func TestTheTreeOfTheTargetNetworkIsShallowAndEntersEachSiteOnce(t *testing.T) {
 	})
 }
 
+func TestOnlyStewardsFollowVotersAndEveryBoxHangsBelowASteward(t *testing.T) {
+	all, voterSet := targetRoster()
+	stewards := []roster.Box{"5-1", "6-1", "210-1", "70-0"}
+	parents := map[roster.Box]roster.Box{}
+	for _, m := range all.Members() {
+		topology := Topology{Self: m, Roster: all, VoterSet: voterSet, Stewards: stewards}
+		topology.RTT = func(roster.Site) (time.Duration, bool) { return time.Millisecond, true }
+		parents[m.Box] = topology.Upstream()[0]
+	}
+	voters := voterSet.Voters()
+	for box := range parents {
+		if slices.Contains(voters, box) {
+			continue
+		}
+		above := box
+		for hops := 0; !slices.Contains(stewards, above); hops++ {
+			above = parents[above]
+			if slices.Contains(voters, above) || hops > 4 {
+				t.Fatalf("%s is below %s, after %d hops and no steward", box, above, hops)
+			}
+		}
+		if parents[above] != voterSet.Leader {
+			t.Fatalf("the steward %s follows %s", above, parents[above])
+		}
+	}
+}
+
 func TestACutOfANeighbourhoodBreaksFewLinksOfTheTree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all, voterSet := targetRoster()

@@ -34,6 +34,22 @@ func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
 		p.pull(ctx, r)
 	}
 	p.adoptFreshness(r)
+	if p.needsProof(r) && !p.replica.Lease.Within(overdueAge) {
+		p.prove(ctx, box)
+	}
+}
+
+// prove challenges a box that has a beat which this one needs. Each has one challenge at a time, and
+// none waits for another's answer, which a liar would take its time over.
+func (p *prober) prove(ctx context.Context, box roster.Box) {
+	_, isUnderWay := p.challenged.LoadOrStore(box, true)
+	if isUnderWay {
+		return
+	}
+	defer p.challenged.Delete(box)
+	own := newRound()
+	own.close()
+	p.challenge(ctx, box, own)
 }
 
 // comesByTheTree gives the parent a chance to bring what another box has reported.
@@ -68,8 +84,11 @@ func (f *Follower) isMate(box roster.Box) bool {
 	return ok && m.Site == f.net.Self().Site
 }
 
-// readmit lets a box that has answered be followed again.
+// readmit lets a box that has answered be followed again, unless it lacks beats.
 func (f *Follower) readmit(r report) {
+	if f.lacksBeat(r) {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	_, excluded := f.excluded[r.box]

@@ -1,10 +1,11 @@
-// Package proof lets a box that is not trusted pass on the word that there is no newer entry, without being believed.
+// Package proof lets a box that is not trusted pass on the word that there is no newer entry,
+// without being believed.
 //
-// A trusted box signs a Statement: at this reading of my monotonic clock, nothing beyond this position was committed.
-// That is of use only to a box that can place the reading on its own clock. So now and then a box sends a random Challenge
-// up the tree, and the trusted box signs what its clock read when the challenge came. Each box on the way folds many challenges
-// into one, as in Roughtime, so the trusted box signs once for each child. Delay on the way, honest or not, can only make
-// a statement look older.
+// A box sends a random Challenge up the tree, and a trusted box signs a Statement: so long before
+// this challenge reached me, nothing beyond this position was committed. Each box on the way folds
+// many challenges into one, as in Roughtime, so the trusted box signs once for each child. Delay on
+// the way, honest or not, can only make a statement look older. A statement is of no use to a box
+// that did not ask for it, so none can be played back.
 package proof
 
 import (
@@ -32,14 +33,27 @@ func Fold(batch []Challenge) Challenge {
 type Statement struct {
 	// Origin says which ledger.
 	Origin uint64 `cbor:"1,keyasint"`
-	// Clock names the signer's monotonic clock. It is drawn afresh at each start, and after a suspension.
+	// Clock names the scale of the two readings below. It is drawn afresh for each statement, so
+	// that nobody compares the readings of two.
 	Clock uint64 `cbor:"2,keyasint"`
 	// Position covered everything that was committed when that clock read Complete.
 	Position object.Version `cbor:"3,keyasint"`
 	Complete time.Duration  `cbor:"4,keyasint"`
-	// Challenge, if there is one, had reached the signer when the clock read Challenged.
+	// Challenge had reached the signer when the clock read Challenged.
 	Challenge  Challenge     `cbor:"5,keyasint,omitzero"`
 	Challenged time.Duration `cbor:"6,keyasint,omitempty"`
+}
+
+// driftDivisor bounds how two monotonic clocks differ, at one part in so many. That is twenty
+// times what NTP slews one by.
+const driftDivisor = 100
+
+// CompleteAt gives a moment at which Position covered everything committed, on the clock of the box
+// that drew the challenge. It is never after the drawing, so that an answer which lay in a buffer
+// through a pause says nothing of the time since.
+func (s Statement) CompleteAt(drawn time.Time) time.Time {
+	age := max(0, s.Challenged-s.Complete)
+	return drawn.Add(-age - age/driftDivisor)
 }
 
 // Statement is what is signed.

@@ -10,17 +10,16 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-func TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle(t *testing.T) {
+func TestBelowLateVotersConfirmationsStillComeAndCostTheVotersLittle(t *testing.T) {
 	simulate(t, shape{sites: 20, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
 		const span = 4 * time.Second
 		all := func(peer.Message) bool { return true }
 		time.Sleep(5 * time.Second)
-		n.growBudgets()
 		usual := n.pollsOfVoters(span, all)
-		for range 4 {
-			n.at(n.status().Leader).NoteLateness(time.Second) // simulated timers are never late
+		for _, voter := range n.status().Voters {
+			n.lagging.Store(voter, true)
 		}
-		time.Sleep(span)
+		n.pollsOfVoters(span, all)
 		if strained := n.pollsOfVoters(span, all); strained > usual/4 {
 			n.Errorf("the voters were polled %d times, and usually %d", strained, usual)
 		}
@@ -30,23 +29,8 @@ func TestBelowAStrainedLeaderConfirmationsStillComeAndCostTheVotersLittle(t *tes
 	})
 }
 
-func TestAFloodOfConfirmationsCostsTheVotersLittleUntilTheyHaveShownThatTheyHaveTime(t *testing.T) {
-	simulate(t, shape{sites: 39, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
-		all := func(peer.Message) bool { return true }
-		time.Sleep(5 * time.Second)
-		atFirst := n.pollsOfVoters(time.Second, all)
-		n.growBudgets()
-		if later := n.pollsOfVoters(time.Second, all); atFirst > later/2 {
-			n.Errorf("the voters were polled %d times in a flood's first second, and %d times in a later one", atFirst, later)
-		}
-	})
-}
-
 func TestAStolenParentCannotTellTheBoxesBelowItToRest(t *testing.T) {
-	const (
-		strainedKey = 50
-		restKey     = 51
-	)
+	const gapKey = 51
 	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
 		thief, victim := n.thiefAndVictim()
 		leader := n.status().Leader
@@ -57,8 +41,7 @@ func TestAStolenParentCannotTellTheBoxesBelowItToRest(t *testing.T) {
 			delete(poll, wantRenewalKey)
 			answer, err := wire.Ask[fields](ctx, stolen, leader, peer.KindLedgerPoll, peer.Urgent, poll)
 			if err == nil {
-				answer[strainedKey] = wire.Encode(true)
-				answer[restKey] = wire.Encode(10_000)
+				answer[gapKey] = wire.Encode(10_000)
 			}
 			return answer, err
 		})

@@ -1,0 +1,108 @@
+package ledger_test
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// pollsIn counts the polls that are sent in some time, while every box has a reader of a missing name
+// each second.
+func (n *network) pollsIn(span time.Duration) int64 {
+	var polls atomic.Int64
+	n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+		if m.Kind == peer.KindLedgerPoll {
+			polls.Add(1)
+		}
+		return true
+	})
+	var askers sync.WaitGroup
+	defer askers.Wait()
+	for range span / time.Second {
+		for _, box := range n.alive() {
+			askers.Go(func() { _ = n.at(box).confirm(1500 * time.Millisecond) }) // only the asking matters
+		}
+		time.Sleep(time.Second)
+	}
+	return polls.Load()
+}
+
+func TestWithEveryVoterDeadBoxesPollNoMoreThanWithALeader(t *testing.T) {
+	trusted := func(site, box int) bool { return site < 5 && box == 0 }
+	simulate(t, shape{sites: 15, boxes: 6, trusted: trusted}, func(n *network) {
+		const span = 10 * time.Second
+		time.Sleep(span)
+		led := n.pollsIn(span)
+		n.kill(n.status().Voters...)
+		for period := range 3 {
+			polls := n.pollsIn(span)
+			n.Logf("%d polls with a leader, and %d in period %d without", led, polls, period)
+			if polls > led {
+				n.Error("the leader's loss made more work")
+			}
+		}
+	})
+}
+
+func TestABoxLeavesAParentThatLacksBeatsWhichItsBackupHasAndReturnsWithThem(t *testing.T) {
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+		const (
+			parent = roster.Box("s3-0")
+			child  = roster.Box("s3-1")
+		)
+		time.Sleep(5 * time.Second)
+		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			return from != parent || m.Kind != peer.KindLedgerPoll
+		})
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			if !n.at(child).Status().Fresh {
+				n.Fatalf("%s has lost its lease", child)
+			}
+		}
+		if following := n.at(child).Status().Following; !n.members[following].Trusted {
+			n.Errorf("%s follows %q", child, following)
+		}
+		n.SetFilter(nil)
+		n.within(15*time.Second, "the child is back", func() bool { return n.at(child).Status().Following == parent })
+	})
+}
+
+// A host may stop all of a virtual machine's clocks. Its stolen parent then has an hour of genuine
+// statements to play back, but none that answers a challenge which is drawn afterwards.
+func TestStatementsThatAnswerNoneOfABoxsChallengesKeepItFreshForNineSecondsAtMost(t *testing.T) {
+	simulate(t, shape{sites: 4, boxes: 2, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+		thief, victim := n.thiefAndVictim()
+		defer n.Kill(thief)
+		var playsBack atomic.Bool
+		n.steal(thief, func(poll fields, askLeader func(fields) (fields, error)) (fields, error) {
+			if playsBack.Load() && poll[challengeKey] != nil {
+				poll[challengeKey] = slices.Clone(poll[challengeKey])
+				poll[challengeKey][len(poll[challengeKey])-1]++
+			}
+			return askLeader(poll)
+		})
+		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+			return from != victim && to != victim || from == thief || to == thief
+		})
+		time.Sleep(20 * time.Second)
+		n.require(n.at(victim).confirm(time.Second))
+		playsBack.Store(true)
+		thawed := time.Now()
+		if n.at(victim).confirm(3*time.Second) == nil {
+			n.Errorf("%s is sure that nothing has been published", victim)
+		}
+		time.Sleep(time.Until(thawed.Add(9 * time.Second)))
+		for range 50 {
+			if n.at(victim).Status().Fresh {
+				n.Fatalf("%s is fresh %v after its last challenge was answered", victim, time.Since(thawed))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}

@@ -1,5 +1,0 @@
-package ledger
-
-import "time"
-
-func (l *Ledger) NoteLateness(late time.Duration) { l.follower.NoteLateness(late) }

@@ -1,0 +1,36 @@
+# Beats: a box that loses freshness asks less
+
+## The problem
+
+Among 4,000 boxes, leases lapsed at 130 s and never came back, though a leader was in office. Its tree then took 12% of a core, where it had taken 3%.
+Losing a beat switched work on at every box:
+
+- It polled its parent, both backups, the leader and a near site, each second.
+- A poll that took over 2.5 s lost the box its parent. On links of 3 s it went through all its candidates, and polls grew fourfold.
+- A box whose first choice was dead searched the trusted boxes and dialled a stranger each second, though its second choice answered.
+- Each reader of a missing name sent a round every 400 ms, for the 7 s of the lease.
+
+Freshness also had three mechanisms of its own to keep voters alive: a budget that grew and was cut, strain, and learnt clocks. The last let a
+stolen parent [play back](bugs/stolen-parent-keeps-a-frozen-guest-fresh.md) an hour to a frozen virtual machine.
+
+## The options for a 404
+
+| way | |
+| --- | --- |
+| Wait for the regular beat. | Tried in an independent review, among 120 simulated boxes: a median of 564 ms, against 62. |
+| Beats four times a second, dated by learnt clocks. | Not built. Every box would take and pass on four a second for ever, which is the ledger's whole share of its messages. A clock's error grows by 10 ms a second, and is added to each wait. |
+| One open challenge for each child. | Not built. Each hop waits for the rest of its parent's round, so in a flood five hops multiply the wait by about eight. |
+| **An early beat on demand, merged up the tree, with the gap in each answer.** | Chosen. It is the old round, with one rule in place of the budget and of strain. |
+
+## Proof without clocks
+
+The lease already believed an ordinary parent for 2 s beyond what was proven. So a challenge at every other beat keeps it whole, and nothing needs
+a clock: a statement says only how long before the challenge's arrival the signer was complete. A beat reaches a site's boxes together, so their
+challenges leave it together, after 40 ms. The signer names the position that it had at the beat, which the askers have already, so no entry travels twice.
+With its present position, a busy ledger cost a box 3.0 polls a second, and not 2.6.
+
+## What failed
+
+- Challenges that no reader awaits were at first not hedged. An honest box below a thief then passed its children's challenges to the thief, and they never became fresh.
+- Challenges first went on for as long as the lease. In the 10 s after the voters died, 90 boxes sent 3,006 polls, against 2,009 with a leader. They now stop with the first overdue beat.
+- A box that follows a site-mate first glanced at its backup every 2 s for ever. Behind a cut that tripled its polls into the cut. After the lease it is 5 s.
