@@ -1,5 +1,7 @@
 # Announcements by anti-entropy
 
+The board described here has since gone: see [beats](beats.md#no-flooded-board).
+
 ## The problem
 
 A floor copy that the ledger doesn't name is [announced](named-holders.md). Two fault runs in a row each found a way in which a box

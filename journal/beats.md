@@ -34,3 +34,19 @@ With its present position, a busy ledger cost a box 3.0 polls a second, and not 
 - Challenges that no reader awaits were at first not hedged. An honest box below a thief then passed its children's challenges to the thief, and they never became fresh.
 - Challenges first went on for as long as the lease. In the 10 s after the voters died, 90 boxes sent 3,006 polls, against 2,009 with a leader. They now stop with the first overdue beat.
 - A box that follows a site-mate first glanced at its backup every 2 s for ever. Behind a cut that tripled its polls into the cut. After the lease it is 5 s.
+
+## No flooded board
+
+With no leader, every stand-in's signed list was pushed to every box, so the network's work grew with its square. The leader of 4,000 had 45 MB of them in its heap.
+Yet a list matters only to its copyset's holders, and to a reader that hears none of those.
+
+A stand-in now tells the holders, every 10 s, and they point readers to it. A reader that hears no holder runs the holders' own rule, once for each holder that
+may have been the last, and asks those boxes: six at most. Among 64 boxes or fewer the rule's sample is everybody, so it asks all that are connected.
+
+| not chosen | why |
+| --- | --- |
+| Ask the rule's whole sample of 64 at any size. | Behind a cut most searches are in vain, and each would ask dozens. |
+| Register at boxes chosen by the copyset's hash. | On the small side of a cut those are out of reach, and the two ends would disagree on the next. |
+
+Two tests of repair failed once their stand-in for the ledger stopped telling everybody. A demand copy's auditor saw one holder and no stand-ins, and made a rescue that was not needed.
+And a stolen holder could have four later choices make copies, where one was needed: I had let the recruiter say which copies there were. Both now ask the holders.

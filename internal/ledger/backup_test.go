@@ -17,7 +17,7 @@ const settled = 2 * time.Minute
 // Every box that another follows is stopped in turn, at a different point of the lease renewal, and a record is published at once.
 func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 	t.Parallel()
-	for name, s := range map[string]shape{"stations": {sites: 9, boxes: 3}, "lone boxes": {sites: 9, boxes: 1}, "malls": {sites: 2, boxes: 16}} {
+	for name, s := range map[string]shape{"stations": {sites: 9, boxes: 3}, "lone boxes": {sites: 9, boxes: 1, trusted: onlyVotersTrusted}, "malls": {sites: 2, boxes: 16}} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, s, func(n *network) {
 				n.SetRTT(farApart)
@@ -49,7 +49,7 @@ func TestAStoppedRelayCostsAFewHundredMilliseconds(t *testing.T) {
 
 // Nobody calls a backup parent, so one may have been stopped for a while, unnoticed, when the parent stops too.
 func TestRelaysMayStopTogetherWithAnyVoter(t *testing.T) {
-	simulate(t, shape{sites: 9, boxes: 2}, func(n *network) {
+	simulate(t, shape{sites: 9, boxes: 2, trusted: onlyVotersTrusted}, func(n *network) {
 		n.SetRTT(farApart)
 		s := n.status()
 		heads := slices.DeleteFunc(n.thirdParties(), func(box roster.Box) bool { return n.inSite(box)[0] != box })

@@ -33,8 +33,7 @@ func (n *network) pollsIn(span time.Duration) int64 {
 }
 
 func TestWithEveryVoterDeadBoxesPollNoMoreThanWithALeader(t *testing.T) {
-	trusted := func(site, box int) bool { return site < 5 && box == 0 }
-	simulate(t, shape{sites: 15, boxes: 6, trusted: trusted}, func(n *network) {
+	simulate(t, shape{sites: 15, boxes: 6, trusted: onlyVotersTrusted}, func(n *network) {
 		const span = 10 * time.Second
 		time.Sleep(span)
 		led := n.pollsIn(span)

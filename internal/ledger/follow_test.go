@@ -27,13 +27,18 @@ func farApart(a, b roster.Site) time.Duration {
 	return time.Duration(5+(roster.Score(a, 1)^roster.Score(b, 1))%76) * time.Millisecond
 }
 
+// onlyVotersTrusted leaves no trusted box to become a steward, so the other sites' first boxes are relays.
+func onlyVotersTrusted(site, box int) bool { return site < 5 && box == 0 }
+
 func TestAPublishIsKnownEverywhereAtOnceAndEntersEachSiteOnce(t *testing.T) {
 	simulate(t, shape{sites: 12, boxes: 4}, func(n *network) {
 		n.SetRTT(farApart)
 		time.Sleep(5 * time.Second)
+		voters := n.status().Voters // who take entries from Raft, and whom their site-mates don't follow
 		var polls atomic.Int64
 		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
-			if m.Kind == peer.KindLedgerPoll && n.members[from].Site != n.members[to].Site {
+			isBetweenSites := n.members[from].Site != n.members[to].Site
+			if m.Kind == peer.KindLedgerPoll && isBetweenSites && !slices.Contains(voters, from) {
 				polls.Add(1)
 			}
 			return true
@@ -52,10 +57,10 @@ func TestAPublishIsKnownEverywhereAtOnceAndEntersEachSiteOnce(t *testing.T) {
 }
 
 func TestFollowersGoRoundDeadAndPausedParents(t *testing.T) {
-	simulate(t, shape{sites: 8, boxes: 4}, func(n *network) {
+	simulate(t, shape{sites: 8, boxes: 4, trusted: onlyVotersTrusted}, func(n *network) {
 		voters := n.status().Voters
 		var parents []roster.Box
-		for _, box := range n.all {
+		for _, box := range n.thirdParties() {
 			if p := n.at(box).Status().Following; p != "" && !slices.Contains(voters, p) && !slices.Contains(parents, p) {
 				parents = append(parents, p)
 			}

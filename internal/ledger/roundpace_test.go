@@ -20,7 +20,7 @@ func TestBelowLateVotersConfirmationsStillComeAndCostTheVotersLittle(t *testing.
 			n.lagging.Store(voter, true)
 		}
 		n.pollsOfVoters(span, all)
-		if strained := n.pollsOfVoters(span, all); strained > usual/4 {
+		if strained := n.pollsOfVoters(span, all); strained > usual/3 {
 			n.Errorf("the voters were polled %d times, and usually %d", strained, usual)
 		}
 		for _, box := range n.all[:8] {

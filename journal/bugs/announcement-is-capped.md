@@ -9,4 +9,4 @@ loss of every named holder in reach. A box that has no copy then can't find an o
 
 **Fix.** A box announces copysets, each of up to 4,096 versions. The list is still bounded, at 16,384 of them, which is hundreds of full disks. See [copysets](../copysets.md).
 
-**Test.** `TestOneCopysetAnnouncesAnyNumberOfUnnamedCopies` in `internal/ledger/naming`.
+**Test.** It went with the flooded board. [Only holders are told now](../beats.md#no-flooded-board), each of its own copysets.

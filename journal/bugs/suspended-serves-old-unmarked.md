@@ -12,7 +12,7 @@ to the lease, is added to the date, and ends what was known of other boxes' cloc
 clock that shows the pause, so nothing can tell it.
 
 **Test.** `TestABoxWhoseMachineWasSuspendedIsNoLongerFreshAndKnowsThatTimeHasPassed` in `internal/ledger`, and
-`TestWhatWasSignedWhileTheMachineWasSuspendedIsNotTakenForNews` in `internal/ledger/follow`. Both fail without the fix.
+`TestAnAnswerToAChallengeFromBeforeASuspensionGivesNoLease` in `internal/ledger/follow`. Both fail without the fix.
 
 **Cost.** A system call for each look at the lease, so at least one for each read.
 

@@ -9,7 +9,7 @@ could have had a box serve old versions unmarked for some seconds, whenever a tr
 
 **Fix.** A trusted box gives its clock a new name after a suspension, as at a start.
 
-**Test.** `TestWhatATrustedBoxSignedBeforeItsOwnSuspensionIsNotTakenForNews` in `internal/ledger/follow`, which fails without the fix.
+**Test.** `TestATrustedBoxSignsNothingThatItKnewBeforeItsOwnSuspension` in `internal/ledger/follow`, which fails without the fix.
 
 **Cost.** One more challenge from each box below it, after a suspension.
 

@@ -76,6 +76,7 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 		Net:       cfg.Net,
 		Liveness:  cfg.Liveness,
 		Catalog:   cfg.Ledger,
+		Copysets:  cfg.Ledger,
 		Disk:      cfg.Disk,
 		Notes:     cfg.Notes,
 		Budget:    cfg.Budget,

@@ -87,6 +87,8 @@ type view struct {
 	mu sync.Mutex
 	*tables
 	heardAt uint64 // the ledger's time when it last caught up
+	// heardOf has the unrecorded copies that other boxes have spoken of.
+	heardOf map[object.CopysetID][]roster.Box
 }
 
 func ledgerTime() uint64 { return uint64(time.Now().Unix()) }

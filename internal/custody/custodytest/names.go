@@ -46,7 +46,25 @@ func (v *view) FloorHolders(rec object.Record) []roster.Box {
 	if !found {
 		present = rec
 	}
-	return slices.Concat(present.Holders, v.log.Announcers(rec))
+	self := v.net.Self().Box
+	set, _ := v.Copyset(present.Copyset)
+	v.mu.Lock()
+	heard := v.heardOf[present.Copyset]
+	v.mu.Unlock()
+	// As in the real ledger, only holders are told of every announcement.
+	isUnknown := func(box roster.Box) bool {
+		return box != self && !slices.Contains(set.Holders, self) && !slices.Contains(heard, box)
+	}
+	return slices.Concat(present.Holders, slices.DeleteFunc(v.log.Announcers(rec), isUnknown))
+}
+
+func (v *view) HearOfCopies(id object.CopysetID, boxes []roster.Box) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.heardOf == nil {
+		v.heardOf = map[object.CopysetID][]roster.Box{}
+	}
+	v.heardOf[id] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(v.heardOf[id], boxes))))
 }
 
 func (v *view) Stewards() []roster.Box { return v.network.stewardsOf(v.log) }

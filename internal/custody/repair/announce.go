@@ -2,17 +2,23 @@ package repair
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 const (
 	// announceTick is how often the announcement is brought up to date, while any copy here is unnamed.
 	announceTick = time.Second
-	// recordingTime is how long an unnamed copy has to be named or let go, before readers are told of it.
+	// recordingTime is how long an unnamed copy has to be named or let go, before the holders are told of it.
 	recordingTime = 2 * time.Second
+	// unnamedTime is allowed for a list of unnamed copies: a dial and a round trip.
+	unnamedTime = time.Second
 )
 
 // noteStrayLocked notes whether a copyset that doesn't name this box has files here.
@@ -36,9 +42,9 @@ func (rp *Repairer) forgetStray(h *holding) {
 	}
 }
 
-// announceUnnamed tells readers and holders of the copies here that the ledger doesn't name. While there are none it sleeps.
+// announceUnnamed tells the holders of the copies here that the ledger doesn't name. While there are none it sleeps.
 //
-// It does so however well the holders seem, since they can all be lost in a moment, and a copy in reach must then be found at once.
+// It does so however well the holders seem, since their copies can all be lost in a moment, and they must then point to this one at once.
 func (rp *Repairer) announceUnnamed(ctx context.Context) {
 	for ctx.Err() == nil {
 		copysets, anyUnnamed := rp.toAnnounce()
@@ -66,4 +72,25 @@ func (rp *Repairer) toAnnounce() (copysets []object.CopysetID, anyUnnamed bool) 
 		}
 	}
 	return copysets, anyUnnamed
+}
+
+// askForUnnamed has the ledger list, for a while, the unnamed copies of a copyset that some boxes know
+// of. Only holders are told of them unasked.
+func (rp *Repairer) askForUnnamed(ctx context.Context, id object.CopysetID, boxes []roster.Box) {
+	var asks sync.WaitGroup
+	defer asks.Wait()
+	for _, box := range slices.Compact(slices.Sorted(slices.Values(boxes))) {
+		if box == rp.self.Box || rp.isOutOfReach(box) {
+			continue
+		}
+		asks.Go(func() {
+			unnamed, _ := call[[]roster.Box](ctx, rp, box, peer.KindAskUnnamed, id, unnamedTime) // silence adds none
+			rp.cfg.Ledger.HearOfCopies(id, slices.DeleteFunc(unnamed[:min(len(unnamed), maxHolders)], rp.isGone))
+		})
+	}
+}
+
+// listUnnamed answers askForUnnamed.
+func (rp *Repairer) listUnnamed(_ context.Context, _ roster.Box, id object.CopysetID) ([]roster.Box, error) {
+	return rp.cfg.Ledger.FloorHolders(object.Record{Copyset: id}), nil
 }

@@ -120,6 +120,9 @@ func (rp *Repairer) pass(ctx context.Context, h *holding, set object.Copyset) er
 		return t, isNeeded
 	}
 	_, isNeeded := termsOf(nil)
+	if isNeeded {
+		rp.learnOfOtherStandIns(ctx, h, set)
+	}
 	if isNeeded && !rp.isChosen(h, set) {
 		return errStandingIn
 	}

@@ -50,6 +50,7 @@ type Ledger interface {
 	SilentBoxes() []roster.Box
 	ChangeCustody(context.Context, object.CustodyChange) error
 	AnnounceCopies([]object.CopysetID)
+	HearOfCopies(object.CopysetID, []roster.Box)
 	SignLetter(text []byte) []byte
 	IsLetterFrom(box roster.Box, text, signature []byte) bool
 }
@@ -110,6 +111,8 @@ type Repairer struct {
 	passes    int // under way
 	// wasInMinority is when the box last seemed to be on the small side of a cut.
 	wasInMinority time.Time
+	// hadLeader is when this box last had one, or else its start.
+	hadLeader time.Time
 	// paidAt is when the copies that have begun at each pace will have been paid for.
 	paidAt      map[pace]time.Time
 	claims      map[object.Version]chan struct{}
@@ -184,6 +187,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindLetter, rp.openLetter)
 	handle(rp, peer.KindMove, rp.recordMove)
 	handle(rp, peer.KindStandIn, rp.standIn)
+	handle(rp, peer.KindAskUnnamed, rp.listUnnamed)
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Floor.OnRot(rp.noteRot)
 	cfg.Floor.OnSeal(func(label store.Label) { rp.noteUnbound(label, rp.catalogues.Load()) })

@@ -71,6 +71,7 @@ func (rp *Repairer) seek(ctx context.Context, demand *auditedCopy) bool {
 	if !found {
 		return false
 	}
+	rp.askForUnnamed(ctx, rec.Copyset, rec.Holders)
 	listed := rp.cfg.Ledger.FloorHolders(rec)
 	reports := rp.inquire(ctx, rec, listed[:min(len(listed), maxHolders)])
 	var holders []roster.Box

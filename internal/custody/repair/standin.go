@@ -18,7 +18,7 @@ import (
 )
 
 // With no leader nothing can be recorded, so the holders work out the stand-ins by the leader's rule, and ask them.
-// Those copies are announced, and are no witnesses for letting any other go.
+// Those copies are announced to the holders, and are no witnesses for letting any other go.
 
 const (
 	// A stand-in is asked again every recruitInterval, and stops fetching once it has not been for askedFor.
@@ -53,6 +53,8 @@ type standInRequest struct {
 // A standIn is when a box was first and last asked, and when last by a box that took itself for the small side of a cut. Not all there do.
 type standIn struct {
 	first, last, lastInMinority time.Time
+	// askers are the latest few boxes to ask. Each has copies, which the ledger may not name.
+	askers []roster.Box
 }
 
 func (s *standIn) isAsked() bool { return s != nil && time.Since(s.last) < askedFor }
@@ -73,6 +75,7 @@ func (s *standIn) terms(boxes int) terms {
 func (rp *Repairer) shortCopysets(within time.Duration) (short []object.Copyset, silent map[roster.Box]bool, inMinority bool) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
+	makesThirdCopies := time.Since(rp.hadLeader)+within >= rp.leaderWait()
 	silent = map[roster.Box]bool{}
 	if rp.inMinorityLocked(rp.cfg.Ledger.Roster()) {
 		rp.wasInMinority = time.Now()
@@ -88,7 +91,7 @@ func (rp *Repairer) shortCopysets(within time.Duration) (short []object.Copyset,
 				isShort = true
 			}
 		}
-		if isShort && (rp.isNamedIn(h.set) || !h.strayedSince.IsZero()) {
+		if isShort && (left < custody.FloorBoxes-1 || makesThirdCopies) && (rp.isNamedIn(h.set) || !h.strayedSince.IsZero()) {
 			short = append(short, h.set)
 		}
 	}
@@ -119,6 +122,16 @@ func (rp *Repairer) choices(layout custody.Layout, set object.Copyset, rounds in
 
 func (rp *Repairer) cannotStandIn(box roster.Box) bool {
 	return rp.isOutOfReach(box) || rp.cfg.TrustedHolders.Shuns(box)
+}
+
+func (rp *Repairer) noteLeader() {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	rp.hadLeader = time.Now()
+}
+
+func (rp *Repairer) leaderWait() time.Duration {
+	return custody.LeaderWait(len(rp.cfg.Ledger.Roster().Members()))
 }
 
 func (rp *Repairer) recruitStandIns(ctx context.Context) {
@@ -172,7 +185,7 @@ func (rp *Repairer) standIn(ctx context.Context, from roster.Box, request standI
 	inMinority := request.InMinority || rp.inMinority()
 	for _, id := range request.Copysets[:min(len(request.Copysets), maxCopysetsListed)] {
 		set := rp.copyset(id)
-		if set.Versions > 0 && rp.noteAsked(set, inMinority) {
+		if set.Versions > 0 && rp.noteAsked(from, set, inMinority) {
 			taken = append(taken, id)
 		}
 	}
@@ -180,7 +193,7 @@ func (rp *Repairer) standIn(ctx context.Context, from roster.Box, request standI
 }
 
 // noteAsked reports whether this box stands in for a copyset. It doesn't if its disk has failed to take it.
-func (rp *Repairer) noteAsked(set object.Copyset, inMinority bool) bool {
+func (rp *Repairer) noteAsked(from roster.Box, set object.Copyset, inMinority bool) bool {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	h := rp.holdings[set.ID]
@@ -195,6 +208,9 @@ func (rp *Repairer) noteAsked(set object.Copyset, inMinority bool) bool {
 		h.standingIn = &standIn{first: time.Now()}
 	}
 	h.standingIn.last = time.Now()
+	if askers := h.standingIn.askers; !slices.Contains(askers, from) {
+		h.standingIn.askers = append(askers[max(0, len(askers)-custody.FloorBoxes):], from)
+	}
 	if inMinority {
 		h.standingIn.lastInMinority = h.standingIn.last
 	}
@@ -221,6 +237,18 @@ func (rp *Repairer) standsInFor(id object.CopysetID) bool {
 	rp.mu.Unlock()
 	_, isNeeded := rp.standInTerms(h)
 	return isNeeded
+}
+
+// learnOfOtherStandIns asks a copyset's holders and recruiters which unnamed copies there are, until
+// this box has its own. It may have to fetch from those, or be one too many.
+func (rp *Repairer) learnOfOtherStandIns(ctx context.Context, h *holding, set object.Copyset) {
+	rp.mu.Lock()
+	isDone := !h.strayedSince.IsZero() && h.lacks == 0
+	boxes := slices.Concat(custody.Boxes(rp.answeringLocked(set.Holders)), h.standingIn.askers)
+	rp.mu.Unlock()
+	if !isDone {
+		rp.askForUnnamed(ctx, set.ID, boxes)
+	}
 }
 
 // isChosen reports whether this box too comes to itself by the rule, so that a stolen holder can't have every box make a copy.
@@ -254,11 +282,14 @@ func (rp *Repairer) isChosen(h *holding, set object.Copyset) bool {
 // recruitWhileLeaderless finds stand-ins for as long as no steward could record any.
 func (rp *Repairer) recruitWhileLeaderless(ctx context.Context) {
 	var recruited time.Time
+	rp.noteLeader()
 	for sleep.Tick(ctx, watchTick) {
 		if !rp.hasCopysets() || rp.cfg.Ledger.HasLeader() {
+			rp.noteLeader()
 			continue
 		}
-		if time.Since(recruited) >= askedFor { // it has only just gone, perhaps in a cut
+		// It has only just gone, perhaps in a cut. In a large network all would probe at once.
+		if time.Since(recruited) >= askedFor && rp.leaderWait() == 0 {
 			rp.probeCoHoldersSoon()
 		}
 		if time.Since(recruited) >= recruitInterval {

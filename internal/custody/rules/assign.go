@@ -138,6 +138,23 @@ func (l Layout) StandIns(set object.Copyset) []roster.Box {
 	return slices.DeleteFunc(a.Holders, func(box roster.Box) bool { return slices.Contains(set.Holders, box) })
 }
 
+// LikelyStandIns lists, for a reader that hears none of a copyset's holders, the boxes that any one of
+// them would have chosen while it was the last.
+func (l Layout) LikelyStandIns(set object.Copyset) (boxes []roster.Box) {
+	for _, last := range set.Holders {
+		l.Silent = map[roster.Box]bool{}
+		for _, box := range set.Holders {
+			l.Silent[box] = box != last
+		}
+		boxes = append(boxes, l.StandIns(set)...)
+	}
+	slices.Sort(boxes)
+	return slices.Compact(boxes)
+}
+
+// ConsidersAll reports whether a network is so small that every box is considered as a stand-in.
+func ConsidersAll(r *roster.Roster) bool { return len(r.Members()) <= sampledBoxes }
+
 // IsMoving reports whether a box that answers has yet to let go of a copyset that is not pinned.
 func (l Layout) IsMoving(set object.Copyset) bool {
 	return set.Versions > 0 && !set.Pinned && len(l.staying(set.Former)) > 0

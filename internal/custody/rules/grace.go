@@ -16,6 +16,21 @@ const (
 	SpreadTime = 10 * time.Second
 )
 
+// Third copies wait for a leader's return for leaderWaitPerBox for each box beyond smallNetwork, and
+// for longestLeaderWait at most.
+const (
+	smallNetwork      = 200
+	leaderWaitPerBox  = 75 * time.Millisecond
+	longestLeaderWait = time.Minute
+)
+
+// LeaderWait is how long a network of so many boxes is without a leader before its holders make third
+// copies by themselves. A large one always has some to make, and all its boxes would begin at once,
+// just when the voters need quiet. Last copies never wait.
+func LeaderWait(boxes int) time.Duration {
+	return min(time.Duration(max(0, boxes-smallNetwork))*leaderWaitPerBox, longestLeaderWait)
+}
+
 // Grace is how long a holder may be silent before it is replaced, when so many copies are left.
 func Grace(left int, inMinority bool) time.Duration {
 	grace := usualGrace

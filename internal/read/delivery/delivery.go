@@ -41,6 +41,7 @@ type Config struct {
 	// Liveness is the one that Net judges by, if it does. Run keeps its clock.
 	Liveness *liveness.Detector
 	Catalog  Catalog
+	Copysets locate.Copysets
 	Disk     store.Disk
 	// Notes, if set, is where placement saves what it has learned. That is no part of the budget.
 	Notes  store.Disk
@@ -78,7 +79,8 @@ func Open(cfg Config) *Delivery {
 	d := &Delivery{floor: cfg.Floor, scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
-		Queued: func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
+		Copysets: cfg.Copysets,
+		Queued:   func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
 	})
 	d.Engine = engine.New(engine.Config{
 		Orders: cfg.Orders,

@@ -3,6 +3,7 @@
 // Nobody searches the network. There are four ways to know of a copy: this site's leads, the neighbours' gossip, the holders
 // that the ledger names, and the successors that those point to. A search asks them all at once, at any size of network.
 // If that is in vain a read asks the rest of its site, where a box may have stood in for a lead, or kept a second copy, and the trusted holders.
+// If no holder answers, it works out who would have stood in for them.
 // Before it settles for an older version, it also asks a few sites nearby.
 package locate
 
@@ -58,6 +59,8 @@ type Config struct {
 	Has func(rec object.Record, chunk int) bool
 	// Kept, if set, has the trusted holders asked when all else fails. It reports whether this box has a kept copy.
 	Kept func(object.Record) bool
+	// Copysets, if set, has stand-ins worked out and asked when no holder answers.
+	Copysets Copysets
 	// Nearby lists other sites' demand copies of a chunk, as gossip has told of them.
 	Nearby func(rec object.Record, chunk int) []roster.Box
 	// Leads lists, in order, this site's boxes that would keep a piece.
@@ -77,6 +80,7 @@ type Locator struct {
 	// vouched has when a floor holder last said that it had a version.
 	vouched *lru.Cache[object.Version, time.Time]
 	canvass allowance
+	fill    fillCache
 	// rescues has the trusted holders that were lately turned to.
 	rescues *lru.Cache[object.Version, rescue]
 }
@@ -226,11 +230,12 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		s := l.newSearch(context.Background(), wants, scope, since)
 		defer s.cancel()
 		s.askFloorThenTrustedHolders()
+		s.askStandIns()
 		if scope != likely {
 			s.askRestOfSite()
 			s.askNeighbours()
-			s.wait(0)
 		}
+		s.wait(0)
 		return s.finding(), nil
 	}
 	select {

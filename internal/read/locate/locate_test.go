@@ -33,7 +33,9 @@ type town struct {
 	// names has the holders that a box's ledger names, if that is more than firstHolder.
 	names      map[roster.Box][]roster.Box
 	announcers []roster.Box
-	questions  atomic.Int64
+	// copyset, if it has an ID, is every version's.
+	copyset   object.Copyset
+	questions atomic.Int64
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
@@ -49,6 +51,7 @@ func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
 				Liveness: new(liveness.Detector),
 				Queued:   func(roster.Box, time.Time) bool { return false },
 				Catalog:  ledger{w, self.Box},
+				Copysets: ledger{w, self.Box},
 				Has:      func(object.Record, int) bool { return self.Box == w.holder.Box },
 				Nearby:   func(object.Record, int) []roster.Box { return nil },
 				Leads:    func(object.Name, int) []roster.Member { return nil },
@@ -87,6 +90,9 @@ func (l ledger) Lookup(v object.Version) (object.Record, bool) {
 func (l ledger) named() []roster.Box { return append([]roster.Box{firstHolder}, l.names[l.self]...) }
 
 func (l ledger) FloorHolders(object.Record) []roster.Box { return append(l.named(), l.announcers...) }
+
+func (l ledger) Copyset(object.CopysetID) (object.Copyset, bool) { return l.copyset, l.copyset.ID != 0 }
+func (l ledger) Copysets() []object.Copyset                      { return []object.Copyset{l.copyset} }
 
 func (w *town) find(v object.Version) ([]roster.Box, error) {
 	want := Want{Record: object.Record{Version: v, Size: 1}, Span: object.Span{Length: 1}}

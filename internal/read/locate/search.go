@@ -32,6 +32,7 @@ type search struct {
 	// silent have ignored this search's questions. putOff has the questions not put, since their boxes ignored earlier ones.
 	silent         []roster.Box
 	putOff         []inquiry
+	answered       []roster.Box
 	mateBusy       bool
 	trustedHolders trustedHoldersAsked
 }
@@ -241,6 +242,9 @@ func (s *search) learn(r reply) {
 	s.silent = slices.DeleteFunc(s.silent, func(box roster.Box) bool { return r.isSecondChance && box == r.from.Box })
 	if r.err != nil && !busy && !r.isLongShot {
 		s.silent = append(s.silent, r.from.Box)
+	}
+	if r.err == nil || busy {
+		s.answered = append(s.answered, r.from.Box)
 	}
 	if busy && r.from.Site == s.self.Site {
 		s.mateBusy = true

@@ -40,10 +40,10 @@ const KindLedgerConsult Kind = 36
 // A forced recovery's order to stop the epoch that it is to follow.
 const KindLedgerHalt Kind = 39
 
-// The ledger's names of holders.
+// Floor copies that the ledger doesn't name.
 const (
-	KindAnnouncements Kind = 41 + iota // 40 was in use before format 4
-	KindBoardSummary
+	KindUnnamedCopies Kind = 43 + iota // 40 to 42 are retired
+	KindAskUnnamed
 )
 
 // Publishing and custody.

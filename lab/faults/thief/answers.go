@@ -191,7 +191,6 @@ func (t *Thief) spoilPoll(ctx context.Context, poll, truth fields) fields {
 		position   = 1
 		forgotten  = 3
 		confirmed  = 4
-		board      = 19
 		fetching   = 20
 		advertised = 22
 	)
@@ -199,10 +198,10 @@ func (t *Thief) spoilPoll(ctx context.Context, poll, truth fields) fields {
 	case 1:
 		t.count("no news")
 		sleep.For(ctx, 100*time.Millisecond)
-		return fields{position: poll[position], confirmed: true, board: truth[board]}
+		return fields{position: poll[position], confirmed: true}
 	case 2:
 		t.count("advert")
-		return fields{position: farAhead, confirmed: true, advertised: farAhead, board: truth[board]}
+		return fields{position: farAhead, confirmed: true, advertised: farAhead}
 	case 3:
 		t.count("need of a snapshot")
 		return fields{position: farAhead, forgotten: true, fetching: true}

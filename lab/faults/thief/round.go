@@ -166,14 +166,13 @@ func (r round) gossip(some []object.Record) {
 	r.send("round trip", peer.KindRoundTrips, trips)
 }
 
-// misleadAboutTheLedger gives the box reason to poll the thief. It also delivers an announcement
-// in the name of each other box, which withdraws whatever that box has announced.
+// misleadAboutTheLedger gives the box reason to poll the thief. It also announces copies of every
+// copyset, and of as many that don't exist.
 func (r round) misleadAboutTheLedger() {
 	r.send("hint", peer.KindLedgerNews, farAhead)
-	var announcements []fields
-	for _, m := range r.others() {
-		signature := r.net.credentials.SignAsBox(wire.Encode([]any{"announcement", m.Box, farAhead, farAhead, []uint64{}}))
-		announcements = append(announcements, fields{1: m.Box, 2: farAhead, 3: farAhead, 5: signature})
+	var copysets []object.CopysetID
+	for _, set := range r.ledger.Copysets() {
+		copysets = append(copysets, set.ID, object.CopysetID(rand.Uint32()))
 	}
-	r.send("forged announcement", peer.KindAnnouncements, fields{1: announcements, 2: rand.Uint64()})
+	r.send("forged announcement", peer.KindUnnamedCopies, fields{1: copysets})
 }
