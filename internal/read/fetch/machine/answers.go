@@ -171,6 +171,7 @@ func (m *Machine) verify(j *job, c Chunk) {
 
 // finish is the only way to a Result with bytes. They must be valid.
 func (m *Machine) finish(j *job, c Chunk, crossedUplink bool) {
+	m.hedges = max(0, m.hedges-hedgeShare)
 	for _, w := range j.waiters {
 		m.out.Results = append(m.out.Results, Result{
 			Waiter:  w.who,

@@ -32,8 +32,9 @@ const (
 	leadWait = 500 * time.Millisecond
 	// A lead whose service time is over longestMateService is not waited for like that, since the delay is its own.
 	longestMateService = 40 * time.Millisecond
-	// hedgeShare of requests may be made twice. When everything is late because the box or its uplink is
-	// overloaded, hedging it all would keep it late. hedgeBurst covers the reads that one bad moment holds up.
+	// Each chunk that comes pays for hedgeShare of a hedge or a retry. When everything is late because
+	// the box or its uplink is overloaded, asking twice would keep it late. hedgeBurst covers the reads
+	// that one bad moment holds up.
 	hedgeShare = 0.04
 	hedgeBurst = 24
 	// A Tick looks at every job, and every late job asks for Ticks. So that thousands don't keep a box too busy
@@ -135,10 +136,19 @@ func (m *Machine) launch(now time.Duration) {
 // dropLostRelays ends the waits of boxes that have given this one up by now. They can't call a request off, so
 // without this the queue would keep all that was read ahead for riders who have left, in front of those who haven't.
 func (m *Machine) dropLostRelays(j *job, now time.Duration) {
-	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
-		_, relay := w.who.(Relay)
-		return relay && now-w.renewed >= lostAfter
-	})
+	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool { return w.hasGivenUp(now) })
+}
+
+// hasGivenUp reports whether a waiter is another box, whose request has not been renewed in time.
+// A box renews one only while a read awaits it, so that is how a read's end reaches its lead.
+func (w waiter) hasGivenUp(now time.Duration) bool {
+	_, isRelay := w.who.(Relay)
+	return isRelay && now-w.renewed >= lostAfter
+}
+
+// isAwaited reports whether anyone still wants a job's chunk, so that it is worth another request.
+func (j *job) isAwaited(now time.Duration) bool {
+	return slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.hasGivenUp(now) })
 }
 
 func (c *chooser) proceed(j *job, from Source, ok bool) {
@@ -248,12 +258,10 @@ func (c *chooser) ask(j *job, from Source) {
 	} else if from.Role == Feeder {
 		// Its chunks come in order, and no later than they would if all were asked for now.
 		expected = c.uplink.expect(from, (j.near+1)*object.ChunkBytes, c.now)
-		c.hedges = max(0, c.hedges-hedgeShare)
 	} else if !from.Mate {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
 		c.book(j, from)
-		c.hedges = max(0, c.hedges-hedgeShare)
 		c.wakeAt(c.now + reportGap)
 	}
 	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience()
@@ -337,6 +345,10 @@ func (c *chooser) overdue(j *job, i int) {
 	a := &j.attempts[i]
 	waited := c.now - a.sent
 	if c.isLost(j, a) {
+		if !c.view.Contact(a.Box).Suspect { // so the retry may only double a request that is late
+			c.hedges = max(c.hedges, min(c.hedges+1, hedgeBurst))
+		}
+		c.dropLostRelays(j, c.now)
 		c.noteIgnored(a)
 		c.close(j, a)
 		c.queue(j)
@@ -352,7 +364,7 @@ func (c *chooser) overdue(j *job, i int) {
 		c.out.Probes = append(c.out.Probes, a.Box)
 	}
 	isLatest := !slices.ContainsFunc(j.attempts[i+1:], func(later attempt) bool { return later.open })
-	if j.priority <= Rest && len(j.waiters) > 0 && j.early == nil && isLatest {
+	if j.priority <= Rest && j.isAwaited(c.now) && j.early == nil && isLatest {
 		c.hedge(j, a)
 	}
 }

@@ -337,3 +337,20 @@ func TestAReadJoinsNoFetchThatAnotherHistoryBeganUnderItsNumber(t *testing.T) {
 		t.Errorf("it was given the other history's bytes: %v", got)
 	}
 }
+
+func TestALeadAsksNobodyElseForASiteMateThatHasStoppedRenewingItsRequest(t *testing.T) {
+	s := play(t, near, far)
+	s.want(Relay{To: "mate"}, Start, 0).then("ask near for 0")
+	s.after(lostAfter).then()
+	s.idle()
+}
+
+func TestOnlyChunksThatComePayForHedges(t *testing.T) {
+	s := play(t, near, far)
+	s.hedges = hedgeBurst
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(40 * ms).then("doubt near")
+	s.send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want("ann", Start, 1).then("ask near for 1")
+	s.after(200*ms).then("ask far for 1", "doubt near")
+}
