@@ -224,6 +224,8 @@ type flood struct {
 	client *http.Client
 	// clock is what rates are measured by. Lengths and waits are by the wall clock.
 	clock func() time.Duration
+	// ride is what each rider of an open loop does. It is read, unless a test replaces it.
+	ride func(*outcomes)
 }
 
 type outcomes struct {
@@ -255,6 +257,7 @@ func newFlood(t *testing.T, n *harness.Network, boxes []*harness.Box) *flood {
 	f := &flood{t: t, boxes: boxes, client: &http.Client{Timeout: giveUp, Transport: &http.Transport{MaxIdleConnsPerHost: maxRiders, DialContext: dialApart}}}
 	began := time.Now()
 	f.clock = func() time.Duration { return time.Since(began) }
+	f.ride = f.read
 	t.Cleanup(f.client.CloseIdleConnections)
 	for i, name := range numbered("shelf", shelfObjects) {
 		f.shelf = append(f.shelf, n.Boxes[i%len(n.Boxes)].Publish(name, harness.Noise(name, shelfObjectBytes)))
@@ -263,10 +266,14 @@ func newFlood(t *testing.T, n *harness.Network, boxes []*harness.Box) *flood {
 }
 
 func (f *flood) read(o *outcomes) {
-	b := f.boxes[rand.N(len(f.boxes))]
+	f.readAt(context.Background(), f.boxes[rand.N(len(f.boxes))], http.Header{}, o)
+}
+
+func (f *flood) readAt(ctx context.Context, b *harness.Box, header http.Header, o *outcomes) {
 	object := f.shelf[rand.N(len(f.shelf))]
 	from := rand.N(shelfObjectBytes - sliceBytes)
-	request, _ := http.NewRequest(http.MethodGet, b.URL+"/"+object.Name, nil)
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, b.URL+"/"+object.Name, nil)
+	request.Header = header
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, from+sliceBytes-1))
 	o.sent.Add(1)
 	a := harness.Answer{Request: request.URL.String()}
@@ -319,7 +326,7 @@ func (f *flood) openLoop(perSecond float64, length time.Duration) *outcomes {
 			select {
 			case riders <- struct{}{}:
 				reads.Go(func() {
-					f.read(&o)
+					f.ride(&o)
 					<-riders
 				})
 			default:

@@ -37,7 +37,7 @@ func layerOf(folder string) int {
 		"auth/access",
 		"custody/store",
 		"placement/rules custody/rules",
-		"transport/peer transport/liveness object roster sys",
+		"transport/peer transport/budget transport/liveness object roster sys",
 		"client examples",
 	}
 	for folder = strings.TrimPrefix(folder, "internal/"); folder != "."; folder = path.Dir(folder) {

@@ -71,10 +71,8 @@ type Config struct {
 	Orders *orders.StandingOrders
 	// Overloaded reports whether the box is short of CPU. Readers who are here come before those who may be.
 	Overloaded func() bool
-	// Lag is how long work has lately waited for the CPU.
-	Lag    func() time.Duration
-	Scales placement.Scales
-	Seed   uint64
+	Scales     placement.Scales
+	Seed       uint64
 }
 
 // An Engine is one box's placement.
@@ -102,6 +100,8 @@ type Engine struct {
 	stats  Stats
 	latest latestReads
 	burst  burst
+	// unpaidReads have yet to earn the budget anything. paidBytes were needed, and have.
+	unpaidReads, paidBytes int64
 }
 
 // Stats counts what an Engine has done since it started.
@@ -218,6 +218,7 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 	e.burst.add(rec.Name, r)
 	if r.ByClient && r.Start != 0 {
 		e.latest.add(rec.Version, now)
+		e.unpaidReads++
 	}
 	if r.ByClient && r.Piece.Index == 0 {
 		if rate := e.table.Claim(rec.Version, now); rate > 0 && e.mayGuess() {

@@ -1,19 +1,39 @@
 package engine
 
 import (
-	"time"
-
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 )
 
 // maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
 // for the uplink, so they take its idle time, and a read that comes finds little in its way.
 const maxFillingBytes = 2 * object.PieceBytes
 
-// They pause at fillLag, long before the box is overloaded, since they can take as much CPU as its reads do.
-const fillLag = 5 * time.Millisecond
+const (
+	// Each byte that reads have needed from other sites earns bytesPerNeeded of prefetching, and each
+	// read of a client's earns messagesPerRead of any background work.
+	bytesPerNeeded  = 2
+	messagesPerRead = 2
+)
+
+// costOf counts a request and an answer for each chunk, and for the hashes that go with them.
+func costOf(bytes int64) budget.Cost {
+	chunks := (bytes + object.ChunkBytes - 1) / object.ChunkBytes
+	return budget.Cost{Messages: float64(2 * (chunks + 1)), Bytes: float64(bytes)}
+}
+
+// earnLocked pays the budget for the reads since it was last called.
+func (e *Engine) earnLocked() {
+	needed := e.table.Needed + e.table.Redeemed
+	e.Net.Budget().Earn(budget.Guess, budget.Cost{
+		Messages: float64(messagesPerRead * e.unpaidReads),
+		Bytes:    float64(bytesPerNeeded * (needed - e.paidBytes)),
+	})
+	e.unpaidReads = 0
+	e.paidBytes = needed
+}
 
 func (e *Engine) countLocked(bytes int64) {
 	e.stats.Prefetches++
@@ -70,8 +90,11 @@ func (e *Engine) guessed(rec object.Record, start object.Span, hint placement.Hi
 
 // fill begins the best candidates that there is room for.
 func (e *Engine) fill() {
-	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.Lag() < fillLag && e.mayGuess() {
-		if _, busy := e.fetcher.Uplink(); busy {
+	e.mu.Lock()
+	e.earnLocked()
+	e.mu.Unlock()
+	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.mayGuess() {
+		if _, busy := e.fetcher.Uplink(); busy || !e.Net.Budget().Allows(budget.Guess, costOf(1)) {
 			return
 		}
 		e.mu.Lock()
@@ -98,6 +121,7 @@ func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
 	if !f.Lead { // the site has changed since the table last heard
 		return
 	}
+	e.Net.Budget().Spend(budget.Guess, costOf(bytes))
 	if soon {
 		bytes = 0
 	}

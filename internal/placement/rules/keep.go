@@ -85,7 +85,9 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	// Whichever box brought a piece into the site has the site's copy, even if it only stood in for the lead.
 	e.lead = uplink
 	if uplink {
-		t.account.Needed += float32((chunks &^ e.unread).Bytes(int64(e.bytes)))
+		needed := (chunks &^ e.unread).Bytes(int64(e.bytes))
+		t.account.Needed += float32(needed)
+		t.Needed += needed
 		if e.awaited {
 			t.account.waited(t.trip(e).Delay)
 		}

@@ -100,8 +100,9 @@ func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, I
 // A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
 type Table struct {
 	Links Links
-	// Redeemed counts the bytes that were prefetched, and then read.
-	Redeemed int64
+	// Needed counts the bytes that reads took from other sites, and Redeemed those that were
+	// prefetched, and then read.
+	Needed, Redeemed int64
 
 	scales Scales
 	// nearby is the round trip to the nearest other site that has a demand copy.

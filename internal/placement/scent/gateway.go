@@ -7,11 +7,16 @@ import (
 
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// flush moves the news on by one step.
+// flush moves the news on by one step, or leaves it to gather if the budget has no room.
 func (s *Scent) flush() {
+	if !s.net.Budget().Allows(budget.Hint, budget.Cost{Messages: 1}) {
+		s.wakeUp()
+		return
+	}
 	members := s.roster()
 	now := time.Now()
 	gateway, ok := s.lead(members.In(s.self.Site), 0)
@@ -112,6 +117,7 @@ func (s *Scent) passOnLocked(box roster.Box) *message {
 }
 
 func (s *Scent) send(to roster.Box, body []byte) {
+	s.net.Budget().Spend(budget.Hint, budget.Cost{Messages: 1})
 	s.net.Send(to, peer.Message{Kind: peer.KindGossip, Body: body})
 }
 
@@ -128,6 +134,7 @@ func (s *Scent) receive(_ context.Context, from roster.Member, raw peer.Message)
 	} else {
 		s.distribute(from.Site, m)
 	}
+	s.net.Budget().Earn(budget.Hint, budget.Cost{Messages: 1}) // a gateway passes on as much as it gets
 	s.wakeUp()
 	return nil, nil
 }

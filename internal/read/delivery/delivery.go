@@ -24,6 +24,7 @@ import (
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -85,7 +86,7 @@ func Open(cfg Config) *Delivery {
 	d.Engine = engine.New(engine.Config{
 		Orders: cfg.Orders,
 		Net:    cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
-		Overloaded: gate.Limited, Lag: clock.Lag, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
+		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Orders: cfg.Orders,
@@ -120,8 +121,24 @@ func (d *Delivery) Run(ctx context.Context) error {
 
 // Pull writes all of a version to w, from the nearest copies, for custody. It gives way to reads.
 func (d *Delivery) Pull(ctx context.Context, rec object.Record, from []roster.Box, hasDeadline bool, w io.Writer) error {
-	_, err := d.Fetcher.Copy(ctx, rec, from, d.priorityOf(rec, hasDeadline), w)
+	paid := paidWriter{Writer: w, ctx: ctx, budget: d.Fetcher.Net.Budget()}
+	_, err := d.Fetcher.Copy(ctx, rec, from, d.priorityOf(rec, hasDeadline), paid)
 	return err
+}
+
+// A paidWriter has repair's share of the budget pay for each chunk that is written.
+type paidWriter struct {
+	io.Writer
+	ctx    context.Context
+	budget *budget.Budget
+}
+
+func (w paidWriter) Write(chunk []byte) (int, error) {
+	err := w.budget.Wait(w.ctx, budget.Repair, budget.Cost{Messages: 1, Bytes: float64(len(chunk))})
+	if err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(chunk)
 }
 
 // priorityOf ranks a copy that has a deadline with the far end of a long read: it gives way to short reads, and prefetching gives way to it.

@@ -146,8 +146,9 @@ func (q *queue) lengthLocked() time.Duration {
 
 // A Record is all that is known of whether one peer is alive, and how quick. It takes no lock while the peer is well. The zero value is ready.
 type Record struct {
-	// Trial alone needs its owner's lock.
+	// Trial, for a site-mate, and Far, for any other box, alone need their owner's lock.
 	Trial   Trial
+	Far     FarRecord
 	service serviceTime
 	heard   Instant
 	silence atomic.Pointer[silence] // nil unless it has been probed, or has failed, since it was heard

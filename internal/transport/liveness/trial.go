@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// A peer that has been late is put on trial: it is probed again and again, each time together with a few other peers,
+// A site-mate that has been late is put on trial: it is probed again and again, each time together with a few other peers,
 // the controls. Whatever is wrong at this end delays the controls too, so a box that is itself slow condemns nobody.
 
 const (
@@ -29,9 +29,6 @@ const (
 	upholdingProbes = 2
 	// A delay of over longDelay lasts as long as several probes would, and counts twice. One pause still delays only one probe.
 	longDelay = 150 * time.Millisecond
-	// A probe of over largeProbeBytes is an average over many packets, and is dear. It counts largeProbeWeight times.
-	largeProbeBytes  = 64 << 10
-	largeProbeWeight = 3
 
 	// An outlier stays one for at least leastSentence. That doubles with each relapse, up to longestSentence,
 	// until the peer has been well for recordLife.
@@ -47,8 +44,6 @@ const (
 	mostBackoff    = 3
 	// DiskGap is the time that a peer needs, from a first probe, to find that its disk is slow. The controls are given that.
 	DiskGap = UsualSync + 150*time.Millisecond
-	// Large probes cross uplinks that are thin, and likely to stay so.
-	mostLargeBackoff = 7
 )
 
 // Tolerance is the delay, beyond a round trip, that is never held against a peer.
@@ -80,9 +75,7 @@ type Trial struct {
 	lateInRow int
 	outlier   bool
 	upheld    bool
-	sentence  time.Duration
-	// changedAt is when the peer last became an outlier, or was cleared.
-	changedAt time.Time
+	sentence
 }
 
 // Outlier reports whether the peer has been found slow, and not yet cleared.
@@ -117,10 +110,7 @@ func (p Probe) LeastGap(worst time.Duration) time.Duration {
 }
 
 func (p Probe) weight() int {
-	switch {
-	case p.Bytes > largeProbeBytes:
-		return largeProbeWeight
-	case p.Delay > longDelay && !p.Busy:
+	if p.Delay > longDelay && !p.Busy {
 		return 2
 	}
 	return 1
@@ -143,19 +133,11 @@ func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
 	isGuilty := !t.outlier && t.score >= guiltyScore
 	switch {
 	case isGuilty && mayCondemn:
-		t.condemn(now)
-	case isGuilty, t.score == 0 && now.Sub(t.changedAt) >= t.sentence:
+		t.pass(now)
+		t.outlier = true
+	case isGuilty, t.score == 0 && t.isServed(now):
 		t.Drop(now)
 	}
-}
-
-func (t *Trial) condemn(now time.Time) {
-	if now.Sub(t.changedAt) >= recordLife {
-		t.sentence = 0
-	}
-	t.sentence = min(max(2*t.sentence, leastSentence), longestSentence)
-	t.outlier = true
-	t.changedAt = now
 }
 
 // Drop ends the trial, and clears the peer.
@@ -178,8 +160,5 @@ func (t *Trial) Gap(last Probe) time.Duration {
 		return TrialGap
 	}
 	gap := max(outlierGap, time.Duration(last.Bytes)*time.Second/probeBytesPerS)
-	if last.Bytes > largeProbeBytes {
-		return gap << min(t.lateInRow, mostLargeBackoff)
-	}
 	return gap << min(t.lateInRow, mostBackoff)
 }

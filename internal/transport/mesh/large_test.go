@@ -14,8 +14,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// budget is maxConnections, for DefaultWarmBoxes.
-const budget = 176
+// mostSockets is maxConnections, for DefaultWarmBoxes.
+const mostSockets = 176
 
 // A city is sites scattered over a plane, 5 to 80 ms apart.
 type city struct {
@@ -76,7 +76,7 @@ func TestPlansInALargeNetworkMostlyChooseEachOtherAndReachNearSites(t *testing.T
 			near := c.neighbours(site)
 			for _, self := range members.In(site) {
 				plans[self.Box] = plan(self, members, near, DefaultWarmBoxes)
-				if len(plans[self.Box]) >= budget {
+				if len(plans[self.Box]) >= mostSockets {
 					t.Fatalf("%s plans %d connections", self.Box, len(plans[self.Box]))
 				}
 				for _, box := range plans[self.Box] {
@@ -130,7 +130,7 @@ func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
 			t.Errorf("%d more dials, after %d", more, dials)
 		}
 		for _, h := range hosts {
-			if n := h.sockets.Load(); n > budget {
+			if n := h.sockets.Load(); n > mostSockets {
 				t.Errorf("%s has %d sockets", h.member.Box, n)
 			}
 			if got, want := h.Neighbours(), c.neighbours(h.member.Site); len(got) != len(want) || got[0].Site != want[0].Site {
@@ -144,7 +144,7 @@ func TestALargeNetworkSettlesWithinItsBudgetAndThenStopsDialling(t *testing.T) {
 			}
 		}
 		time.Sleep(inUseSpan + time.Second)
-		if n := hosts[0].sockets.Load(); n != budget {
+		if n := hosts[0].sockets.Load(); n != mostSockets {
 			t.Errorf("after calling everyone it has %d sockets", n)
 		}
 	})

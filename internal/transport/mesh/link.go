@@ -36,9 +36,11 @@ type link struct {
 	soughtAt time.Time // when it last had the probe that is kept for trusted boxes
 
 	// onTrial is set while a goroutine probes its service time, with pings of probeBytes.
-	onTrial                bool
-	probeBytes             int
-	triedAt, mayStraggleAt time.Time
+	onTrial    bool
+	probeBytes int
+	triedAt    time.Time
+	// promptAt is when a box of another site last answered in time.
+	promptAt liveness.Instant
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
@@ -149,11 +151,7 @@ func (c *connection) Measured(rtt time.Duration) {
 	path := c.path()
 	c.mesh.cfg.Liveness.Answered(path, rtt)
 	c.link.alive.Answered(rtt - path.RTT)
-	// The connection's reader must not wait for the lock. A box that is slow will be late again.
-	if rtt-path.RTT > path.Tolerance() && c.mesh.mu.TryLock() {
-		defer c.mesh.mu.Unlock()
-		c.mesh.doubtLocked(c.link)
-	}
+	c.weighAnswer(path, rtt)
 }
 
 func (c *connection) path() liveness.Path {

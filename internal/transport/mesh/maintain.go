@@ -88,7 +88,6 @@ func (m *Mesh) maintain(now time.Time) {
 		l.current.Ping()
 	}
 	m.makeRoomLocked()
-	m.upkeep.earn(1)
 	m.setDueLocked(due)
 	m.surveyLocked(now)
 }

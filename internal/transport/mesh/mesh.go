@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/socket"
 	"harborline.example/tidewater/internal/sys/stack"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -81,7 +82,10 @@ type Mesh struct {
 	hidden       atomic.Bool   // this box takes no connection from other sites
 	pending      pendingConns
 	pace         dialPace
+	budget       *budget.Budget
 	reservations splice.Reservations
+	// When any box of another site last answered in time, and when one last did not.
+	farPromptAt, farLateAt liveness.Instant
 	// life ends when Run's context does. Goroutines join workers only under mu, while it lasts.
 	life    context.Context
 	stop    context.CancelFunc
@@ -106,8 +110,6 @@ type Mesh struct {
 	mateAskedAt time.Time
 	upkeep      upkeep
 	survey      survey
-	// When the latest trials began, of a site-mate and of another box.
-	mateTriedAt, farTriedAt time.Time
 	// This box stands aside while it has withdrawn, by StandAside, or is outvoted by site-mates that find it slow.
 	withdrawn, outvoted bool
 	// accused is whether any site-mate finds it slow.
@@ -146,7 +148,6 @@ func New(cfg Config) *Mesh {
 		links:     map[roster.Box]*link{},
 		crossings: map[roster.Site][]*connection{},
 		opening:   map[roster.Site]*link{},
-		upkeep:    upkeep{credit: maxRedials},
 		pace:      dialPace{window: firstDialWindow},
 		survey:    newSurvey(),
 		pending:   newPendingConns(),
@@ -154,6 +155,7 @@ func New(cfg Config) *Mesh {
 
 		absentUntil: map[roster.Site]time.Time{},
 	}
+	m.budget = budget.New(m.lateness)
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()
 	m.trips.bySite = map[roster.Site]*roundTrip{}
@@ -189,6 +191,19 @@ func (m *Mesh) Run(ctx context.Context) error {
 
 // Self implements peer.Network.
 func (m *Mesh) Self() roster.Member { return m.cfg.Self }
+
+// Budget implements peer.Network.
+func (m *Mesh) Budget() *budget.Budget { return m.budget }
+
+// lateness is what shrinks the budget: this box's own lag, or its uplink's queue while no other
+// site answers in time. A real network always has some boxes that are late, and those don't count.
+func (m *Mesh) lateness() time.Duration {
+	const promptSpan = 2 * time.Second
+	if m.farLateAt.Load().Sub(m.farPromptAt.Load()) > promptSpan {
+		return m.cfg.Liveness.Lateness()
+	}
+	return m.cfg.Liveness.Lag()
+}
 
 // Handle implements peer.Network.
 func (m *Mesh) Handle(kind peer.Kind, h peer.Handler) {

@@ -6,31 +6,25 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
-// This file holds the trials that package liveness weighs. A late answer only starts one: the verdict rests on probes alone.
+// This file holds the trials that package liveness weighs. Only site-mates are tried. A late answer
+// only starts a trial: the verdict rests on probes alone, which the budget pays for.
 
 const (
-	// A box is not tried again for trialRest. Nor is it for straggling, until the probe's bytes average out at straggleBytesPerS.
-	trialRest         = 500 * time.Millisecond
-	straggleBytesPerS = 8 << 10
-	// However many boxes are late, one trial of a site-mate begins in each mateTrialGap, and one of another box in each farTrialGap.
-	mateTrialGap = 50 * time.Millisecond
-	farTrialGap  = 250 * time.Millisecond
-	// An outlier in this site is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would miss.
+	// A box is not tried again for trialRest.
+	trialRest = 500 * time.Millisecond
+	// An outlier is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would miss.
 	mateProbeBytes = 16 << 10
-	// farProbeBytes, the start of a read, is the most that is sent to try another site's link.
-	farProbeBytes = 256 << 10
 	// In a site of more than usualMates, each probes an outlier that much less often.
 	usualMates = 8
-	// When a trusted box is busy, all who follow it doubt it at once. So an ordinary box of another site leaves trustedGapPerBox
-	// between its probes for each box in the network, within these bounds.
-	trustedGapPerBox = 500 * time.Millisecond
-	leastTrustedGap  = 5 * time.Second
-	mostTrustedGap   = 30 * time.Second
-	// A box that is late finds all others late. So it leaves lagsPerFarProbe times its own lag between probes of another site.
-	lagsPerFarProbe = 20
+	// A box that is judgeLag late itself finds all others late, and judges none of them.
+	judgeLag = 50 * time.Millisecond
+	// Nor does one that finds over one in lateOneIn of its site-mates as late, and more than a round's
+	// controls can outvote. Then the site is busy, and moving roles would only add to its work.
+	lateOneIn = 4
 )
 
 // Straggled implements peer.Network.
@@ -38,55 +32,85 @@ func (m *Mesh) Straggled(box roster.Box, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := m.links[box]
-	if l == nil || !m.mayTryLocked(l) || time.Now().Before(l.mayStraggleAt) {
-		return
+	switch {
+	case l == nil || l.current == nil || m.isLateJudge():
+	case l.current.isFar():
+		l.alive.Far.Straggled(time.Now())
+	default:
+		m.beginTrialLocked(l, min(bytes, mateProbeBytes))
 	}
-	l.probeBytes = min(bytes, mateProbeBytes)
-	if l.current.isFar() {
-		l.probeBytes = min(bytes, farProbeBytes)
-	}
-	l.mayStraggleAt = time.Now().Add(trialRest + time.Duration(l.probeBytes)*time.Second/straggleBytesPerS)
-	m.beginTrialLocked(l)
 }
 
-// doubtLocked puts a box that has been late on trial, unless it has just been tried, or another's trial has just begun.
-func (m *Mesh) doubtLocked(l *link) {
+// weighAnswer takes the time of an answer that a box was asked for anyway. It runs on the
+// connection's reader, which must not wait for the lock. A box that is slow will be late again.
+func (c *connection) weighAnswer(path liveness.Path, took time.Duration) {
+	m := c.mesh
 	now := time.Now()
-	if l.onTrial || !m.mayTryLocked(l) || now.Sub(l.triedAt) < trialRest {
+	isLate := took-path.RTT > path.Tolerance()
+	switch {
+	case path.Far && isLate:
+		m.farLateAt.Store(now)
+	case path.Far:
+		c.link.promptAt.Store(now)
+		m.farPromptAt.Store(now)
+	}
+	if !isLate || m.isLateJudge() || !m.mu.TryLock() {
 		return
 	}
-	last := &m.mateTriedAt
-	gap := mateTrialGap
-	if l.current.isFar() {
-		last = &m.farTriedAt
-		gap = farTrialGap
-	}
-	if now.Sub(*last) >= gap {
-		*last = now
-		m.beginTrialLocked(l)
+	defer m.mu.Unlock()
+	if path.Far {
+		c.link.alive.Far.Late(now.Add(-took), now, c.link.promptAt.Load(), m.farPromptAt.Load())
+	} else {
+		m.doubtLocked(c.link)
 	}
 }
 
-// mayTryLocked reports whether a box can be probed, has roles to lose, and has a fit judge in this one.
-func (m *Mesh) mayTryLocked(l *link) bool {
-	return l.current != nil && !l.current.theirs.aside && !m.outvoted && m.life.Err() == nil
-}
+// doubtLocked puts a site-mate that has been late on trial, unless it has just been tried.
+func (m *Mesh) doubtLocked(l *link) { m.beginTrialLocked(l, 0) }
 
-func (m *Mesh) beginTrialLocked(l *link) {
-	if !l.onTrial {
-		l.onTrial = true
-		c := l.current
-		bytes := l.probeBytes
-		m.workers.Go(func() { m.try(c, bytes) })
+func (m *Mesh) isLateJudge() bool { return m.cfg.Liveness.Lag() >= judgeLag }
+
+// mayJudgeLocked reports whether a site-mate's lateness would say anything of that box alone.
+func (m *Mesh) mayJudgeLocked() bool {
+	if m.isLateJudge() {
+		return false
 	}
+	mates := m.matesLocked()
+	late := 0
+	for _, c := range mates {
+		if c.link.alive.Service() >= judgeLag && !c.theirs.aside {
+			late++
+		}
+	}
+	return late <= max(liveness.Witnesses, len(mates)/lateOneIn)
 }
 
-// try probes a box until it is cleared, or its connection ends.
+// beginTrialLocked tries a site-mate with pings of so many bytes, if it can be probed, has roles to
+// lose, and has a fit judge in this box.
+func (m *Mesh) beginTrialLocked(l *link, bytes int) {
+	c := l.current
+	if c == nil || c.isFar() || c.theirs.aside || m.outvoted || m.life.Err() != nil {
+		return
+	}
+	if l.onTrial || time.Since(l.triedAt) < trialRest {
+		return
+	}
+	if !m.mayJudgeLocked() || !m.budget.Take(budget.Upkeep, budget.Cost{Messages: 2}) {
+		l.triedAt = time.Now()
+		return
+	}
+	l.onTrial = true
+	l.probeBytes = bytes
+	m.workers.Go(func() { m.try(c, bytes) })
+}
+
+// try probes a box until it is cleared, or its connection ends. While this box may not judge, or
+// can't afford to, a verdict stands, and a trial that has reached none ends.
 func (m *Mesh) try(c *connection, bytes int) {
 	l := c.link
 	defer m.endTrial(l)
 	path := c.path()
-	if !m.waitAbout(max(liveness.TrialGap, c.leastProbeGap())) || !m.hasCaseToAnswer(c, bytes) {
+	if !m.waitAbout(liveness.TrialGap) || !m.hasCaseToAnswer(c, bytes) {
 		return
 	}
 	var worst time.Duration
@@ -96,33 +120,21 @@ func (m *Mesh) try(c *connection, bytes int) {
 		if !ok {
 			return
 		}
+		if !r.mayRun || !m.budget.Take(budget.Upkeep, r.cost()) {
+			if r.isOfOutlier && m.waitAbout(tick) {
+				continue
+			}
+			return
+		}
 		probe, err := r.run(m.life)
 		gap := tick // for another connection to take this one's place
 		if err == nil {
 			gap, ok = m.weigh(r, probe)
 		}
-		if !ok || !m.waitAbout(max(gap, c.leastProbeGap(), probe.LeastGap(worst))) {
+		if !ok || !m.waitAbout(max(gap, probe.LeastGap(worst))) {
 			return
 		}
 	}
-}
-
-// leastProbeGap keeps trials from adding much to the work of a box that is late for want of a processor, at either end.
-func (c *connection) leastProbeGap() time.Duration {
-	m := c.mesh
-	switch {
-	case c.isMuchFollowed():
-		boxes := time.Duration(len(m.cfg.Roster().Members()))
-		return min(max(boxes*trustedGapPerBox, leastTrustedGap), mostTrustedGap)
-	case c.isFar():
-		return min(lagsPerFarProbe*m.cfg.Liveness.Lag(), leastTrustedGap)
-	}
-	return 0
-}
-
-// isMuchFollowed reports whether this box is one of many ordinary ones that depend on the other.
-func (c *connection) isMuchFollowed() bool {
-	return c.isFar() && c.peer.Trusted && !c.mesh.cfg.Self.Trusted
 }
 
 // waitAbout keeps probes out of step with a box that runs in snatches: just after an answer, it is running.
@@ -147,12 +159,12 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 	l := r.subject.link
 	trial := &l.alive.Trial
 	was := trial.Outlier()
-	trial.Weigh(probe, r.path.Far || m.maySpareMateLocked(l), time.Now())
+	trial.Weigh(probe, m.maySpareMateLocked(l), time.Now())
 	if trial.Outlier() != was {
 		m.announceVerdictLocked(l)
 	}
 	gap = trial.Gap(probe)
-	if trial.Outlier() && !r.path.Far {
+	if trial.Outlier() {
 		l.probeBytes = mateProbeBytes
 		gap *= time.Duration(max(1, len(m.matesLocked())/usualMates))
 	}
@@ -195,9 +207,7 @@ func (m *Mesh) announceVerdictLocked(l *link) {
 	} else {
 		m.cfg.Log.Info("no longer finding a box slow", "peer", l.box)
 	}
-	if !c.isFar() {
-		m.tellStandingLocked(c)
-	}
+	m.tellStandingLocked(c)
 }
 
 // matesLocked lists the current connections inside the site.
@@ -214,13 +224,7 @@ func (m *Mesh) matesLocked() (mates []*connection) {
 // To pass a site-mate over is to fetch its share of the cache again, so that waits until the site agrees, or the verdict is upheld.
 func (l *link) slow() bool {
 	c := l.current
-	switch {
-	case c != nil && c.theirs.aside:
-		return true
-	case c != nil && !c.isFar():
-		return l.alive.Trial.Upheld()
-	}
-	return l.alive.Trial.Outlier()
+	return c != nil && c.theirs.aside || l.alive.Trial.Upheld() || l.alive.Far.Slow(time.Now())
 }
 
 func (l *link) fit() bool { return !l.slow() && !l.alive.Trial.Outlier() && !l.alive.Suspect() }

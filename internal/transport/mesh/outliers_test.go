@@ -3,11 +3,14 @@ package mesh
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A venue is some site-mates, and one box in each of three other sites.
@@ -185,17 +188,98 @@ func TestHalfOfASiteKeepsItsRoles(t *testing.T) {
 	})
 }
 
-func TestAStragglerOfAnotherSiteIsPassedOverOnlyIfProbesAgree(t *testing.T) {
+// pings counts a box's probes, and its answers to them.
+func (h *host) pings() (count int64) {
+	for _, sent := range h.Stats().Sent {
+		if sent.Kind == peer.KindPing {
+			count += sent.Messages
+		}
+	}
+	return count
+}
+
+func TestABoxOfAnotherSiteThatStragglesTwiceIsPassedOverForAWhileWithNoProbe(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		v := newVenue(w, 1)
 		publisher := v.mates[0]
-		v.setCable(v.others[0], 300*time.Millisecond)
-		publisher.Straggled("other0", 1<<20)
-		publisher.Straggled("other1", 1<<20)
-		time.Sleep(3 * time.Second)
+		before := publisher.pings()
+		for _, box := range []roster.Box{"other0", "other1", "other0"} {
+			publisher.Straggled(box, 1<<20)
+			time.Sleep(time.Second)
+		}
 		if slow, well := publisher.Link("other0"), publisher.Link("other1"); !slow.Slow || slow.Aside || well.Slow {
 			t.Errorf("the slow one is %+v, and the other %+v", slow, well)
 		}
+		time.Sleep(5 * time.Second)
+		if publisher.Link("other0").Slow || publisher.pings() != before {
+			t.Errorf("after %d probes it is %+v", publisher.pings()-before, publisher.Link("other0"))
+		}
+	})
+}
+
+func TestABoxOfAnotherSiteIsSlowIfItsAnswersAloneKeepComingLate(t *testing.T) {
+	for name, c := range map[string]struct {
+		late, rounds int
+		isSlow       bool
+	}{
+		"one box":   {late: 1, rounds: 4, isSlow: true},
+		"one pause": {late: 1, rounds: 1},
+		"every box": {late: 3, rounds: 4},
+	} {
+		scenario(t, func(t *testing.T, w *world) {
+			v := newVenue(w, 1)
+			asker := v.mates[0]
+			for _, h := range v.others[:c.late] {
+				v.setCable(h, 300*time.Millisecond)
+			}
+			for range c.rounds {
+				var calls sync.WaitGroup
+				for _, h := range slices.Repeat(v.others, 5) {
+					calls.Go(func() { asker.Call(t.Context(), h.member.Box, peer.Message{Kind: peer.KindPing}) })
+				}
+				calls.Wait()
+				time.Sleep(time.Millisecond)
+			}
+			if link := asker.Link("other0"); link.Slow != c.isSlow {
+				t.Errorf("%s: %+v", name, link)
+			}
+		})
+	}
+}
+
+func TestTheBudgetShrinksWhenEveryLinkIsLateAndNotWhenSomeAre(t *testing.T) {
+	for late, mayGuess := range map[int]bool{2: true, 3: false} {
+		scenario(t, func(t *testing.T, w *world) {
+			v := newVenue(w, 1)
+			asker := v.mates[0]
+			for _, h := range v.others[:late] {
+				v.setCable(h, 500*time.Millisecond)
+			}
+			for range 8 {
+				var calls sync.WaitGroup
+				for _, h := range v.others {
+					calls.Go(func() { asker.Call(t.Context(), h.member.Box, peer.Message{Kind: peer.KindPing}) })
+				}
+				calls.Wait()
+			}
+			if asker.Budget().Take(budget.Guess, budget.Cost{Messages: 1}) != mayGuess {
+				t.Errorf("with %d of three late, may it guess? %v", late, !mayGuess)
+			}
+		})
+	}
+}
+
+func TestASiteWhoseBoxesAreAllLateHoldsFewTrials(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		v := newVenue(w, 12)
+		v.lag(50*time.Millisecond, func(a, b *host) bool { return true })
+		v.work(2 * time.Second)
+		before := v.mates[0].pings()
+		v.work(10 * time.Second)
+		if pings := v.mates[0].pings() - before; pings > 0 {
+			t.Errorf("a box sent or answered %d probes in 10 s", pings)
+		}
+		v.expectSlow("with all late")
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -298,6 +299,7 @@ func (m *Mesh) healLocked(now time.Time) {
 		}
 	}
 	m.sites.Reset()
+	m.budget.Earn(budget.Upkeep, budget.Cost{Dials: maxRedials})
 	m.sample.sites = nil // it began before the heal
 	for _, l := range m.links {
 		m.wakeLocked(l)

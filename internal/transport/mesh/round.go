@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -30,35 +31,38 @@ type round struct {
 	path     liveness.Path
 	controls []*connection
 	bytes    int
+	// mayRun is whether this box may judge now, and isOfOutlier whether there is a verdict already.
+	mayRun, isOfOutlier bool
 }
 
-// nextRound prepares a round, unless the trial can't go on. first is the path to the box when its trial began.
+// cost counts each probe and its answer.
+func (r round) cost() budget.Cost { return budget.Cost{Messages: float64(2 * (1 + len(r.controls)))} }
+
+// nextRound prepares a round, unless the trial can't go on. first is the path to the box when its
+// trial began: in a site of two, a bad cable would in time pass for the distance.
 func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if l.current == nil || m.outvoted {
 		return round{}, false
 	}
-	// A route between sites may rightly grow longer. In a site of two, a bad cable would in time pass for the distance.
 	r := round{subject: l.current, path: first, bytes: l.probeBytes}
-	if first.Far {
-		r.path = l.current.path()
-	}
 	r.controls = m.controlsLocked(l.current)
+	r.isOfOutlier = l.alive.Trial.Outlier()
+	r.mayRun = m.mayJudgeLocked() || r.isOfOutlier && !m.isLateJudge() // which may clear it
 	return r, true
 }
 
 // controlsLocked picks fit boxes to compare one with. Site-mates are compared with each other, as far as there are enough.
 // While there is one, too few others make up the number to condemn without it: beside idle sites, every box of a busy site is slow.
-// Any other box is compared with boxes of third sites, whose answers share this site's uplink and not its own.
 func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	var best, rest []*connection
 	for _, l := range m.links {
 		c := l.current
 		switch {
-		case c == nil || c == subject || !l.fit() || subject.isFar() && !c.isFar():
+		case c == nil || c == subject || !l.fit():
 		case m.isSparedLocked(l.box): // a probe may carry as many bytes as a straggler was late with
-		case (c.peer.Site != subject.peer.Site) == subject.isFar() && !c.isMuchFollowed():
+		case !c.isFar():
 			best = append(best, c)
 		default:
 			rest = append(rest, c)
@@ -67,7 +71,7 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	for _, list := range [][]*connection{best, rest} {
 		rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 	}
-	if !subject.isFar() && len(best) > 0 {
+	if len(best) > 0 {
 		rest = rest[:min(len(rest), liveness.Witnesses-1)]
 	}
 	controls := slices.Concat(best, rest)
@@ -107,7 +111,7 @@ func (r round) run(ctx context.Context) (liveness.Probe, error) {
 
 func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
 	bytes := r.bytes
-	if c.isFar() && !r.path.Far {
+	if c.isFar() {
 		bytes = 0 // a site-mate's trial is not worth the uplink's time
 	}
 	probe, err := c.probeService(ctx, c.path(), bytes)
@@ -122,9 +126,6 @@ func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	ping := peer.Message{Kind: peer.KindPing, Body: make([]byte, max(1, bytes))}
-	if bytes > mateProbeBytes {
-		ping.Class = peer.Bulk
-	}
 	began := time.Now()
 	reply, err := c.Call(ctx, ping)
 	if err != nil && err != context.DeadlineExceeded {

@@ -3,29 +3,29 @@ package mesh
 import (
 	"slices"
 	"time"
+
+	"harborline.example/tidewater/internal/transport/budget"
 )
 
 const (
-	// maxRedials bounds the dials under way to boxes that have failed, and the credit that can be saved up for them.
+	// maxRedials bounds the dials under way to boxes that have failed.
 	maxRedials = 8
-	// creditPerSuccess is what a redial earns by working. It is more than it cost, so the rate doubles with each round.
-	creditPerSuccess = 2
+	// dialsPerSuccess is what a redial earns by working. That is more than it cost, so the rate
+	// doubles with each round.
+	dialsPerSuccess = 2
 )
 
-// upkeep paces the dials that nobody is waiting on.
+// upkeep has the dials that no call is waiting on.
 //
-// A redial is paid for from a budget that time fills slowly, and success quickly. So boxes that stay dead cost
-// one dial a tick between them, however many they are, and after a heal the plan is open again in a few seconds.
+// The budget pays for a redial. So boxes that stay dead cost a dial in five seconds between them,
+// however many they are, and after a heal the plan is open again in a few seconds.
 type upkeep struct {
 	// first and again have the links that want a dial, longest waiting first.
 	first, again []*link
 	// unawaited counts the first dials and the lanes' that are under way, which share the dialPace's window.
 	unawaited int
 	redials   int
-	credit    int
 }
-
-func (u *upkeep) earn(credit int) { u.credit = min(u.credit+credit, maxRedials) }
 
 // kept reports whether the box is wanted before anyone calls it.
 func (l *link) kept() bool { return l.planned || l.isNATRelay || len(l.waiters) > 0 }
@@ -57,14 +57,14 @@ func (m *Mesh) setDueLocked(due []*link) {
 	m.keepUpLocked()
 }
 
-// redialNowLocked spares a link the wait for its backoff and the next tick. The dial still needs credit.
+// redialNowLocked spares a link the wait for its backoff and the next tick. The budget must still allow it.
 func (m *Mesh) redialNowLocked(l *link) {
 	l.nextDial = time.Now()
 	m.upkeep.again = append(m.upkeep.again, l)
 	m.keepUpLocked()
 }
 
-// keepUpLocked begins as many of the dials that are due as there is room and credit for.
+// keepUpLocked begins as many of the dials that are due as there is room and budget for.
 func (m *Mesh) keepUpLocked() {
 	u := &m.upkeep
 	for m.spareDialsLocked() > 0 && len(u.first) > 0 {
@@ -74,12 +74,44 @@ func (m *Mesh) keepUpLocked() {
 		}
 	}
 	window, _ := m.pace.read()
-	for u.redials < min(window, maxRedials) && u.credit > 0 && len(u.again) > 0 {
-		if d := m.dialNextLocked(&u.again); d != nil {
-			u.redials++
-			u.credit--
-			d.ended = m.redialEndedLocked
+	for i := 0; i < len(u.again) && u.redials < min(window, maxRedials); {
+		l := u.again[i]
+		isDue := m.dueLocked(l, time.Now())
+		purpose := m.redialPurposeLocked(l)
+		if isDue && !m.budget.Take(purpose, budget.Cost{Dials: 1}) {
+			i++
+			continue
 		}
+		u.again = slices.Delete(u.again, i, i+1)
+		if isDue {
+			m.redialLocked(l, purpose)
+		}
+	}
+}
+
+// redialPurposeLocked gives the reserved share to the boxes that something depends on: those that
+// an Await names, a hidden box's NAT relays, and site-mates, whose share of the cache is lost.
+func (m *Mesh) redialPurposeLocked(l *link) budget.Purpose {
+	if len(l.waiters) > 0 || l.isNATRelay || l.current == nil && !m.isOther(m.siteOfLocked(l.box)) {
+		return budget.Repair
+	}
+	return budget.Upkeep
+}
+
+func (m *Mesh) redialLocked(l *link, purpose budget.Purpose) {
+	// To replace a connection that has stalled earns nothing: its box may only be late.
+	isReplacement := l.current != nil
+	d := m.dialLocked(l)
+	if d == nil {
+		return
+	}
+	m.upkeep.redials++
+	d.ended = func(connected bool) {
+		m.upkeep.redials--
+		if connected && !isReplacement {
+			m.budget.Earn(purpose, budget.Cost{Dials: dialsPerSuccess})
+		}
+		m.keepUpLocked()
 	}
 }
 
@@ -95,13 +127,5 @@ func (m *Mesh) dialNextLocked(queue *[]*link) *dial {
 
 func (m *Mesh) unawaitedDialEndedLocked(bool) {
 	m.upkeep.unawaited--
-	m.keepUpLocked()
-}
-
-func (m *Mesh) redialEndedLocked(connected bool) {
-	m.upkeep.redials--
-	if connected {
-		m.upkeep.earn(creditPerSuccess)
-	}
 	m.keepUpLocked()
 }

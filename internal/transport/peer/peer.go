@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/transport/budget"
 )
 
 // MaxBodyBytes bounds any message, and so what a hostile box can make another allocate at once.
@@ -101,8 +102,8 @@ type Link struct {
 	// Service is how long the box has lately taken to answer, beyond the round trip to its site. Its link, processor and disk
 	// all show in it. It ranks boxes that are Slow. Don't give a role to the quickest: a stolen box can be that.
 	Service time.Duration
-	// Slow is whether the box should be passed over for every role that another can fill: probes have found its service
-	// time to be an outlier, or it stands aside. It still answers, so it says nothing of what is in reach.
+	// Slow is whether the box should be passed over for every role that another can fill: its service
+	// time has been found an outlier, or it stands aside. It still answers, so it says nothing of what is in reach.
 	Slow bool
 	// Aside is whether the box itself has asked to be passed over, because it is stopping or its site-mates find it slow.
 	// Every box that is connected to it is told, so they agree on this.
@@ -142,12 +143,15 @@ type Network interface {
 	Arriving(roster.Box) time.Time
 	// Probe pings a box that is late with an answer, unless that is under way. It is cheap, and is no verdict on the box.
 	Probe(roster.Box)
-	// Straggled says that a box has taken far longer than others to receive so many bytes. Probes of that size then find out if it is Slow.
+	// Straggled says that a box has taken far longer than others to receive so many bytes. A
+	// site-mate is then tried with probes. Any other box is Slow for a while, if it straggles again.
 	Straggled(box roster.Box, bytes int)
 	// Ignored records that a Direct request, sent at a given time, has had all the time that an answer could take.
 	Ignored(box roster.Box, asked time.Time)
 	// Await returns once one of the boxes is no suspect, or fails when ctx ends. However many wait, a box makes only a few probes a second.
 	Await(ctx context.Context, boxes ...roster.Box) error
+	// Budget pays for whatever no reader or publisher awaits. Its callers ask it before they send.
+	Budget() *budget.Budget
 	// RTT is the shortest recent round trip to a site, this box's own included, if one was measured.
 	RTT(roster.Site) (time.Duration, bool)
 	// Neighbours lists the other sites that were measured, nearest first. Do not modify it.

@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/mesh"
 	"harborline.example/tidewater/internal/transport/mesh/mux"
@@ -161,6 +162,9 @@ func (n *network) Await(ctx context.Context, _ ...roster.Box) error {
 	sleep.For(ctx, redialGap)
 	return ctx.Err()
 }
+
+// Budget is always full: a thief keeps to none.
+func (n *network) Budget() *budget.Budget { return budget.New(func() time.Duration { return 0 }) }
 
 func (n *network) Self() roster.Member                        { return n.self }
 func (n *network) Send(to roster.Box, m peer.Message)         { n.send(to, m, nil) }

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -23,6 +24,7 @@ type Box struct {
 	life     context.Context
 	kill     context.CancelFunc
 	liveness liveness.Detector
+	budget   *budget.Budget
 
 	// Guarded by world.mu.
 	handlers map[peer.Kind]peer.Handler
@@ -42,6 +44,9 @@ func (b *Box) Context() context.Context { return b.life }
 
 // Self implements peer.Network.
 func (b *Box) Self() roster.Member { return b.self }
+
+// Budget implements peer.Network.
+func (b *Box) Budget() *budget.Budget { return b.budget }
 
 // Handle implements peer.Network.
 func (b *Box) Handle(kind peer.Kind, h peer.Handler) {

@@ -15,6 +15,7 @@ import (
 
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -59,6 +60,7 @@ func New(seed uint64) *World {
 // Until a handler is registered, messages of its kind are refused.
 func (w *World) Add(self roster.Member) *Box {
 	b := &Box{world: w, self: self, handlers: map[peer.Kind]peer.Handler{}, inline: map[peer.Kind]peer.InlineHandler{}, links: map[roster.Box]*liveness.Record{}}
+	b.budget = budget.New(b.liveness.Lag)
 	b.slowUntil = map[roster.Box]time.Time{}
 	b.ignored = map[roster.Box]time.Time{}
 	b.life, b.kill = context.WithCancel(context.Background())
