@@ -60,6 +60,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [strangers](strangers.md): one rule against clients who hold a box up, and writers who leave early
 - [publish-flood](publish-flood.md): telling a burst of publishes from an overload
 - [after-an-overload](after-an-overload.md): held reads that outlasted a flood, and refusals that kept a box from the ledger
+- [lateness](lateness.md): one queue for held reads, and one budget for background work
 - [overload](overload.md): a collapse when boxes are short of CPU. **Replaced** in part by decision 7.
 
 ### Keeping what was published

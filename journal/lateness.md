@@ -1,0 +1,56 @@
+# Lateness may remove work, and never adds any
+
+**Problem.** [4,000 boxes](four-thousand.md) collapsed because a late read became 15 tries, each held for 27 s, and because a late box drew probes, dials and trials from all its peers.
+An ordinary box sent 237 messages a second, and fetched 193 KB ahead for each 7 KB that was then read. Each loop had its own bound, and together they had none.
+
+**Decision.** Held reads wait in one bounded queue, retries are marked and shed first, and one budget pays for all background work.
+
+Every figure here is from one run, on a machine whose 32 cores had a load of 120 to 280. Counts can be trusted further than times.
+
+## Holding
+
+| option | verdict |
+| --- | --- |
+| Hold 512 reads when calm | Not built. A cut of 27 s at 100 misses a second needs 2,700, and riders' watches are held reads too. The bound is 4,096. |
+| Count watches among the 64 of an overload | Not built. A watch that is refused comes back each second, and one that is held costs nothing. |
+| Site-mates tell each other that they are overloaded | Not built. It is 150 messages from each box, at the worst moment. Marked retries already say it, so a box says "later" once a quarter of what it refuses is retries. |
+| Say "later" behind a cut too | Not built. A client may know a box of another site, which would do better. |
+| Refuse retries in a passing stall | Not built. The "later" would end a read whose first try was about to be answered. |
+| Put a read's deadline in each request for chunks | Not built. A lead already drops a request that is not renewed for 5 s, and a read has 8 s. It now also stops hedging and retrying for it. |
+
+A site of 40 boxes on two cores took 700 reads a second, and ran for 1% of the time from 25 to 35 s. The lab's client ignored both headers.
+
+| | failed, of 45,000 and 36,000 | prompt again | pings | standings | refused by the gate |
+| --- | --: | --- | --: | --: | --: |
+| the queue alone | 7,665 | not in 45 s | 222,043 | 56,456 | 181,571 |
+| and the budget, with no far trials | 0 | after 19 s | 14,319 | 5,604 | 58,740 |
+
+The first run shared its cores with another measurement for a while, and lasted 14 s longer. But it shows a wrong guess: that holding was the whole cause.
+The boxes' trials of each other were four times as many messages as their chunks.
+
+## The budget
+
+`lab/scale -scenario starved -boxes 250`: an ordinary box's messages and handshakes a second.
+
+| | calm | a fifth of the boxes starved | the 10 s after |
+| --- | --- | --- | --- |
+| 0.3.0 | 27, 0.14 | 39, 0.5 | 102, 2.8 |
+| with the budget | 28, 0.14 | 29, 0.33 | 39, 0.64 |
+
+The first build shrank the budget whenever the uplink's queue seemed long. Two starved peers were enough for that, and healthy boxes' gossip fell from 6.7 messages to 1.8.
+Now the links count only while no other site answers in time.
+
+A flat 20 messages a second would end a busy box's prefetching, and a gateway's gossip. So a read earns two messages, and a gateway one for each that it is sent.
+
+A plan's first dials are not charged. At 0.2 a second a new box would be cold for twelve minutes. Nor are lanes, which a transfer awaits, or the probes that watch for a heal.
+
+A trial stopped when more than two site-mates were over 20 ms late. That kept a bad cable from being found in a busy site of four, so the line is 50 ms.
+
+## Prefetching
+
+It may take twice the bytes that reads needed from other sites. On `rush` (seed 5511, 16 boxes, from cold), that moves the first fill later, and not its total.
+
+| | MB between sites in the first 30 s | in all | reads that then left their site |
+| --- | --: | --: | --: |
+| 0.3.0 | 681 | 817 | 0.3% |
+| with the budget | 553 | 817 | 0.9% |
