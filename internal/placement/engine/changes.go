@@ -3,6 +3,7 @@ package engine
 import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/transport/budget"
 )
 
 // A change is a version that was published or erased.
@@ -27,7 +28,8 @@ func (e *Engine) Erased(rec object.Record) { e.tell(change{rec: rec, erased: tru
 func (e *Engine) apply(c change) {
 	var wanted []placement.Prefetch
 	consider := func(p object.Piece) {
-		if !e.mayGuess() {
+		// A new version may be read within moments, so it goes before a fill, and is paid for after.
+		if !e.mayGuess() || !e.Net.Budget().Allows(budget.Hint, budget.Cost{Messages: 1}) {
 			return
 		}
 		if prefetch, ok := e.table.Prefetch(p); ok {

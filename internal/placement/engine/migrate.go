@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -97,7 +98,7 @@ func (e *Engine) sendClaim(rec object.Record, c claim) {
 			shortest = rtt
 		}
 	}
-	if nearest.Box == "" {
+	if nearest.Box == "" || !e.Net.Budget().Take(budget.Hint, budget.Cost{Messages: 2}) {
 		return
 	}
 	e.claimSets.mu.Lock()

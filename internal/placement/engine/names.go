@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -130,6 +131,9 @@ func (e *Engine) guess(steps *placement.Steps, reads []nameRead) bool {
 		if lead == e.self.Box {
 			e.takeGuesses(guesses)
 			continue
+		}
+		if !e.Net.Budget().Take(budget.Guess, budget.Cost{Messages: 1}) {
+			break
 		}
 		body, _ := binary.Append(nil, binary.BigEndian, guesses) // they have a fixed size
 		e.Net.Send(lead, peer.Message{Kind: peer.KindGuesses, Body: body})

@@ -18,6 +18,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -204,7 +205,9 @@ func (h *Handover) post(to roster.Box, n note) {
 func (h *Handover) flush() bool {
 	defer clear(h.outbox)
 	for to, notes := range h.outbox {
-		h.Net.Send(to, peer.Message{Kind: peer.KindHandover, Body: encode(notes)})
+		if h.Net.Budget().Take(budget.Hint, budget.Cost{Messages: 1}) {
+			h.Net.Send(to, peer.Message{Kind: peer.KindHandover, Body: encode(notes)})
+		}
 	}
 	return len(h.outbox) > 0
 }

@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -23,11 +24,18 @@ const (
 	maxFailures = 5
 )
 
-// startCalls has each order that is due renewed, or placed.
+// startCalls has each order that is due renewed, or placed. A search for a parent waits for room
+// in the budget: boxes that are late lose their parents, and many then search at once.
 func (o *StandingOrders) startCalls(ctx context.Context, calls *sync.WaitGroup) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, r := range o.unplaced {
+		isRenewal := r.parent() != "" && !o.net.Link(r.parent()).Unfit()
+		if !isRenewal && !o.net.Budget().Take(budget.Hint, searchCost()) {
+			r.isCalling = false
+			r.callAt = 0 // at the next review
+			continue
+		}
 		s := &search{
 			StandingOrders: o,
 			order:          r,
@@ -49,6 +57,9 @@ func (o *StandingOrders) startCalls(ctx context.Context, calls *sync.WaitGroup) 
 	}
 	o.unplaced = nil
 }
+
+// searchCost is a usual search's calls and their answers: to a registrar, and down the tree.
+func searchCost() budget.Cost { return budget.Cost{Messages: 6} }
 
 // A search finds an order a parent, or confirms the one that it has. It runs without the lock.
 type search struct {

@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -252,5 +253,20 @@ func TestADeepBoxLeavesASilentParentAsSoonAsOneUnderThreeRelaysDoes(t *testing.T
 		if len(r.shunned) == 0 {
 			t.Error("it still waits for its parent")
 		}
+	})
+}
+
+func TestABoxSeeksNoParentUntilItsBudgetHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		root := w.boxes[0]
+		reader := w.boxes[1]
+		reader.orders.net.Budget().Spend(budget.Hint, budget.Cost{Messages: 1e6})
+		root.stream(5, w.boxes)
+		if received := reader.orders.Stats().ReceivedBytes; received > 0 {
+			t.Errorf("%d bytes came by order", received)
+		}
+		reader.orders.net.Budget().Earn(budget.Hint, budget.Cost{Messages: 1e6})
+		mustHaveBeenSent(t, root.stream(3, w.boxes), w.boxes)
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -24,7 +25,11 @@ func (f *Fetcher) tellMates(notice peer.Message) {
 
 // book tells the site-mates of a Booking. It is all in the tag: two times of four bytes, in microseconds, and a flag.
 func (f *Fetcher) book(b machine.Booking) {
-	if b.Wire < wirePerNotice*time.Duration(len(f.Catalog.Roster().In(f.self.Site))) {
+	boxes := len(f.Catalog.Roster().In(f.self.Site))
+	if b.Wire < wirePerNotice*time.Duration(boxes) {
+		return
+	}
+	if b.IsGuess && !f.Net.Budget().Take(budget.Hint, budget.Cost{Messages: float64(boxes - 1)}) {
 		return
 	}
 	notice := peer.Message{Kind: peer.KindBooking, Class: peer.Urgent}

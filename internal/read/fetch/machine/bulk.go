@@ -22,6 +22,8 @@ type Booking struct {
 	RTT, Wire time.Duration
 	// HasStart is set if a reader is waiting to begin with any of them.
 	HasStart bool
+	// IsGuess is set if they are all prefetches. Site-mates are not told that.
+	IsGuess bool
 }
 
 // A siteBudget is what the whole site has asked of the uplink.
@@ -56,6 +58,7 @@ func (c *chooser) book(j *job, from Source) {
 		RTT:      from.RTT,
 		Wire:     seconds(float64(j.bytes()) / c.uplink.speed),
 		HasStart: j.priority == Start && j.chunk != ChunkHashes,
+		IsGuess:  len(j.waiters) > 0 && j.waiters[0].optional && j.priority == Background,
 	}
 	own := b
 	if j.priority.isPrefetch() && c.now < c.site.startsUntil {
@@ -68,6 +71,7 @@ func (c *chooser) book(j *job, from Source) {
 	if last := len(c.out.Bookings) - 1; last >= 0 && c.out.Bookings[last].RTT == b.RTT {
 		b.Wire += c.out.Bookings[last].Wire
 		b.HasStart = b.HasStart || c.out.Bookings[last].HasStart
+		b.IsGuess = b.IsGuess && c.out.Bookings[last].IsGuess
 		c.out.Bookings = c.out.Bookings[:last]
 	}
 	c.out.Bookings = append(c.out.Bookings, b)
