@@ -25,25 +25,25 @@ const (
 )
 
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
-func (l *Ledger) admit(c catalog.Command, from roster.Member) (catalog.Command, error) {
+func (d *desk) admit(c catalog.Command, from roster.Member) (catalog.Command, error) {
 	ticksAhead := ticksAheadFor(from)
-	if c.Until > l.catalog.Summary().Tick+ticksAhead {
+	if c.Until > d.catalog.Summary().Tick+ticksAhead {
 		return c, object.Refuse(object.NotNow, "a request of %s may last %d ticks at most", from.Box, ticksAhead)
 	}
 	// A voter's seat is taken away before the entry that sends it away, so that entry's own test would be too late.
-	if (c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke) && from.Trusted && l.catalog.HasRevokedToken(c) {
+	if (c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke) && from.Trusted && d.catalog.HasRevokedToken(c) {
 		return c.Vetoed(object.Unauthenticated), nil
 	}
 	if from.Trusted {
-		return c, l.checkVoters(c)
+		return c, d.writer.checkVoters(c)
 	}
 	// A box that doesn't lead will refuse anyway, and must not hold those tries against the asker once it is elected.
-	_, leading := l.voter.Role()
-	if !leading || !l.allowances.spend(from.Box, time.Now()) {
-		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
+	_, leading := d.voter.Role()
+	if !leading || !d.allowances.spend(from.Box, time.Now()) {
+		return c, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", d.config.Self.Box, from.Box)
 	}
-	admitted := catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: l.vouchFor(c.Member)}
-	if admitted.TakesFence(l.Format()) {
+	admitted := catalog.Command{Op: c.Op, ID: c.ID, Until: c.Until, Member: d.vouchFor(c.Member)}
+	if admitted.TakesFence(d.view.Format()) {
 		admitted.Fence = c.Fence
 	}
 	if len(c.Tokens) == 1 && len(c.Tokens[0]) <= maxTokenIDBytes {

@@ -73,6 +73,6 @@ func (l *Ledger) announce(ctx context.Context) {
 }
 
 // announceOnce makes a new entry at every call, even if it changes nothing. So it serves a voter as its barrier.
-func (l *Ledger) announceOnce(ctx context.Context) error {
-	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: l.self()})
+func (w *Writer) announceOnce(ctx context.Context) error {
+	return w.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: w.self()})
 }

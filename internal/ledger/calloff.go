@@ -68,29 +68,29 @@ func (q *callOffs) lastDone() <-chan struct{} {
 }
 
 // proposeInOrder is propose, after every write that this box has given up on, and behind its client's fence.
-func (l *Ledger) proposeInOrder(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+func (w *Writer) proposeInOrder(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	if !needsOrder(c) {
-		c, err := l.withCaller(ctx, c)
+		c, err := w.withCaller(ctx, c)
 		if err != nil {
 			return voting.Receipt{}, err
 		}
-		return l.propose(ctx, c)
+		return w.propose(ctx, c)
 	}
-	end, err := l.orders.awaitTurn(ctx, c)
+	end, err := w.orders.awaitTurn(ctx, c)
 	defer end()
 	if err != nil {
 		return voting.Receipt{}, err
 	}
-	defer l.tellSender(c)
-	return l.proposeFenced(ctx, c)
+	defer w.tellSender(c)
+	return w.proposeFenced(ctx, c)
 }
 
 // callOffOf gives an entry that has a request's identity, and no effect. An ordinary box may not publish, so it announces itself again.
-func (l *Ledger) callOffOf(request catalog.Command) catalog.Command {
-	if l.config.Self.Trusted {
+func (w *Writer) callOffOf(request catalog.Command) catalog.Command {
+	if w.config.Self.Trusted {
 		return request.CalledOff()
 	}
-	return catalog.Command{Op: catalog.OpAnnounce, ID: request.ID, Until: request.Until, Member: l.self()}
+	return catalog.Command{Op: catalog.OpAnnounce, ID: request.ID, Until: request.Until, Member: w.self()}
 }
 
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,
@@ -100,13 +100,13 @@ func needsOrder(c catalog.Command) bool {
 }
 
 // awaitCallOffs waits for those that there are now, as long as a write would for a leader.
-func (l *Ledger) awaitCallOffs(ctx context.Context) error {
-	done := l.callOffs.lastDone()
+func (w *Writer) awaitCallOffs(ctx context.Context) error {
+	done := w.callOffs.lastDone()
 	if done == nil {
 		return nil
 	}
-	l.follower.Hurry()
-	patience := l.newPatience(leaderlessTime)
+	w.follower.Hurry()
+	patience := w.freshness.newPatience(leaderlessTime)
 	for !patience.hasRunOut() {
 		select {
 		case <-done:
@@ -120,16 +120,16 @@ func (l *Ledger) awaitCallOffs(ctx context.Context) error {
 }
 
 // commitCallOffs empties the queue whenever there is a leader. It doesn't wait for a next write, which may go to another box.
-func (l *Ledger) commitCallOffs(ctx context.Context) {
-	hasAny := func() bool { return l.callOffs.lastDone() != nil }
-	for l.callOffs.added.Until(ctx, hasAny) == nil && l.replica.Moved.Until(ctx, l.HasLeader) == nil {
-		batch := l.callOffs.oldest()
+func (w *Writer) commitCallOffs(ctx context.Context) {
+	hasAny := func() bool { return w.callOffs.lastDone() != nil }
+	for w.callOffs.added.Until(ctx, hasAny) == nil && w.replica.Moved.Until(ctx, w.freshness.HasLeader) == nil {
+		batch := w.callOffs.oldest()
 		var proposals errgroup.Group
 		for _, c := range batch {
-			proposals.Go(func() error { return l.commitCallOff(ctx, c.command) })
+			proposals.Go(func() error { return w.commitCallOff(ctx, c.command) })
 		}
 		if proposals.Wait() == nil {
-			l.callOffs.finishOldest(len(batch))
+			w.callOffs.finishOldest(len(batch))
 		} else if !sleep.For(ctx, retryEvery) {
 			return
 		}
@@ -138,14 +138,14 @@ func (l *Ledger) commitCallOffs(ctx context.Context) {
 
 // commitCallOff proposes nothing if the write has had its entry, or can't have one: its ticket has
 // ended, or a recovery has taken the ticks back so far that the leader admits neither.
-func (l *Ledger) commitCallOff(ctx context.Context, c catalog.Command) error {
-	_, settled := l.catalog.Result(c.Until, c.Request())
-	tick := l.catalog.Summary().Tick
-	if settled || c.Until < tick || c.Until > tick+ticksAheadFor(l.config.Self) {
+func (w *Writer) commitCallOff(ctx context.Context, c catalog.Command) error {
+	_, settled := w.catalog.Result(c.Until, c.Request())
+	tick := w.catalog.Summary().Tick
+	if settled || c.Until < tick || c.Until > tick+ticksAheadFor(w.config.Self) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
-	_, err := l.propose(ctx, c)
+	_, err := w.propose(ctx, c)
 	return err
 }

@@ -31,8 +31,8 @@ func (l *Ledger) CaughtUp(ctx context.Context) error {
 }
 
 // WithCatchUpTime is context.WithTimeout for a wait for entries, but does not count the time in which this box's disk is syncing some.
-func (l *Ledger) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
-	return l.replica.WithCatchUpTime(ctx, allowed)
+func (f *Freshness) WithCatchUpTime(ctx context.Context, allowed time.Duration) (context.Context, context.CancelFunc) {
+	return f.replica.WithCatchUpTime(ctx, allowed)
 }
 
 // Regained is the part of CaughtUp that refuses while the catalogue lacks entries that this box once had.

@@ -34,27 +34,27 @@ type contenders struct {
 
 // proposeInTurn is how the leader proposes a box's request. If that is turned back, or would be, the receipt has only
 // a position for the box to catch up with, and the request's turn has come.
-func (l *Ledger) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
+func (d *desk) proposeInTurn(ctx context.Context, c catalog.Command) (receipt voting.Receipt, err error) {
 	// A transaction always lets publishers have their turns, or a busy service at a near box would keep a far one from ever changing its names.
 	if c.Fence == nil && c.Op != catalog.OpTransact {
-		l.contenders.end(c.Request()) // it may be a call-off
-		return l.proposeVetted(ctx, c)
+		d.contenders.end(c.Request()) // it may be a call-off
+		return d.proposeVetted(ctx, c)
 	}
-	if l.contenders.hasRival(c) {
-		err = l.contenders.awaitTurn(ctx, c)
+	if d.contenders.hasRival(c) {
+		err = d.contenders.awaitTurn(ctx, c)
 	}
-	isTurnedBack := l.catalog.WouldTurnBack(c)
+	isTurnedBack := d.catalog.WouldTurnBack(c)
 	if err == nil && !isTurnedBack {
-		receipt, err = l.proposeVetted(ctx, c)
-		_, hasResult := l.catalog.Result(c.Until, c.Request())
+		receipt, err = d.proposeVetted(ctx, c)
+		_, hasResult := d.catalog.Result(c.Until, c.Request())
 		isTurnedBack = !hasResult
 	}
 	if err == nil && isTurnedBack {
-		err = l.contenders.awaitTurn(ctx, c)
-		receipt = voting.Receipt{Position: max(receipt.Position, l.Position())}
+		err = d.contenders.awaitTurn(ctx, c)
+		receipt = voting.Receipt{Position: max(receipt.Position, d.view.Position())}
 	}
 	if err != nil || !isTurnedBack {
-		l.contenders.end(c.Request())
+		d.contenders.end(c.Request())
 	}
 	return receipt, err
 }

@@ -22,4 +22,4 @@ func (l *Ledger) IsHung() bool { return l.replica.IsHung() }
 
 // Headroom is how much of the file system must be kept free for the ledger: its working room, and a snapshot
 // or a merge beside the catalogue.
-func (l *Ledger) Headroom() int64 { return workingBytes + l.catalog.Store().DiskBytes() }
+func (view *View) Headroom() int64 { return workingBytes + view.catalog.Store().DiskBytes() }

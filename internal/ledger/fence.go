@@ -14,35 +14,35 @@ var errOvertaken = object.Refuse(object.NotNow, "another change came first, and 
 
 // proposeFenced proposes a command until the ledger has a Result for it, or its caller can give it no later fence.
 // If it fails after a proposal, it calls the command off.
-func (l *Ledger) proposeFenced(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
-	fenced, err := l.withCaller(ctx, c)
+func (w *Writer) proposeFenced(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+	fenced, err := w.withCaller(ctx, c)
 	if err != nil {
 		return voting.Receipt{}, err
 	}
 	for {
-		receipt, err := l.propose(ctx, fenced)
+		receipt, err := w.propose(ctx, fenced)
 		if err != nil {
-			l.callOffs.add(l.callOffOf(c))
+			w.callOffs.add(w.callOffOf(c))
 			return receipt, err
 		}
-		if l.isSettled(fenced, receipt) {
+		if w.isSettled(fenced, receipt) {
 			return receipt, nil
 		}
 		turnedBack := fenced.Fence.Position
-		fenced, err = l.withCaller(ctx, c)
+		fenced, err = w.withCaller(ctx, c)
 		if err != nil || fenced.Fence == nil || fenced.Fence.Position <= turnedBack {
-			return receipt, l.withdraw(ctx, c, cmp.Or(err, errOvertaken))
+			return receipt, w.withdraw(ctx, c, cmp.Or(err, errOvertaken))
 		}
 	}
 }
 
 // withdraw calls off a command that was turned back. A refusal which says that it never happens is passed on only once that is so.
-func (l *Ledger) withdraw(ctx context.Context, c catalog.Command, refusal error) error {
-	l.callOffs.add(l.callOffOf(c))
-	if object.AsRefusal(refusal).Reason == object.NotNow || l.awaitCallOffs(ctx) != nil {
+func (w *Writer) withdraw(ctx context.Context, c catalog.Command, refusal error) error {
+	w.callOffs.add(w.callOffOf(c))
+	if object.AsRefusal(refusal).Reason == object.NotNow || w.awaitCallOffs(ctx) != nil {
 		return errOvertaken
 	}
-	result, _ := l.catalog.Result(c.Until, c.Request())
+	result, _ := w.catalog.Result(c.Until, c.Request())
 	if result.Refused == 0 {
 		return errOvertaken
 	}
@@ -50,14 +50,14 @@ func (l *Ledger) withdraw(ctx context.Context, c catalog.Command, refusal error)
 }
 
 // isSettled reports whether a proposal was not turned back.
-func (l *Ledger) isSettled(c catalog.Command, receipt voting.Receipt) bool {
-	result, hasResult := l.catalog.Result(c.Until, c.Request())
-	hasExpired := c.Until < l.catalog.Summary().Tick
+func (w *Writer) isSettled(c catalog.Command, receipt voting.Receipt) bool {
+	result, hasResult := w.catalog.Result(c.Until, c.Request())
+	hasExpired := c.Until < w.catalog.Summary().Tick
 	return c.Fence == nil || hasExpired || hasResult && result.Position <= receipt.Position
 }
 
 // withCaller looks at a command's caller, and gives the command as it is to be proposed now. Every request passes through here.
-func (l *Ledger) withCaller(ctx context.Context, c catalog.Command) (_ catalog.Command, err error) {
+func (w *Writer) withCaller(ctx context.Context, c catalog.Command) (_ catalog.Command, err error) {
 	sender := c.Condition.Sender
 	c.Condition.Sender = nil
 	who, isClient := callerOf(ctx, c)
@@ -67,13 +67,13 @@ func (l *Ledger) withCaller(ctx context.Context, c catalog.Command) (_ catalog.C
 	}
 	// This comes after the sender's wait, which may have been for a write that has now been given up.
 	if err == nil && needsOrder(c) {
-		err = l.awaitCallOffs(ctx)
+		err = w.awaitCallOffs(ctx)
 	}
 	if err != nil {
 		return c, err
 	}
 	if sender == nil && c.Guard() >= catalog.ByFence {
-		fence = who.FenceAt(l.Position())
+		fence = who.FenceAt(w.view.Position())
 	}
 	if err := who.Verify(); err != nil {
 		return c, err
@@ -81,14 +81,14 @@ func (l *Ledger) withCaller(ctx context.Context, c catalog.Command) (_ catalog.C
 	if c.Guard() == catalog.ByWaiting && !fence.IsAwaited {
 		return c, caller.ErrLeft
 	}
-	if !l.catalog.RoutesHold(who.Routes) {
+	if !w.catalog.RoutesHold(who.Routes) {
 		return c, object.ErrRouteChanged
 	}
 	c.Tokens = who.Tokens
-	if l.Format() >= catalog.Format6 {
+	if w.view.Format() >= catalog.Format6 {
 		c.Routes = who.Routes
 	}
-	if (isClient || sender != nil) && c.TakesFence(l.Format()) {
+	if (isClient || sender != nil) && c.TakesFence(w.view.Format()) {
 		c.Fence = &fence
 		c.Basis = who.Basis
 	}
@@ -113,8 +113,8 @@ func mayRepeat(ctx context.Context, c catalog.Command) bool {
 }
 
 // tellSender gives a write's client the version that it has become, or zero if the ledger has refused it.
-func (l *Ledger) tellSender(c catalog.Command) {
-	result, hasResult := l.catalog.Result(c.Until, c.Request())
+func (w *Writer) tellSender(c catalog.Command) {
+	result, hasResult := w.catalog.Result(c.Until, c.Request())
 	switch {
 	case c.Condition.Sender == nil || !hasResult:
 	case result.Refused != 0:

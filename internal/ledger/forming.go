@@ -14,35 +14,35 @@ var errForming = object.Refuse(object.NotNow, "the network needs three trusted b
 
 // checkVoters refuses what a ledger with too few voters does not take. One takes only changes to the roster. Two take orders and repairs
 // as well, since a theft may have led to the third's revocation. An abort changes nothing, and this box's enrolments may wait behind one.
-func (l *Ledger) checkVoters(c catalog.Command) error {
+func (w *Writer) checkVoters(c catalog.Command) error {
 	if c.IsForTheRoster() || c.Op == catalog.OpFormat || isAbort(c.Condition) {
 		return nil
 	}
-	set := l.catalog.Summary().VoterSet
+	set := w.catalog.Summary().VoterSet
 	voters := len(set.Voters())
-	if set.Forming || l.MayBeSecondLedger() || voters == 1 || voters < voting.MinVoters && c.ChangesVersions() {
+	if set.Forming || w.MayBeSecondLedger() || voters == 1 || voters < voting.MinVoters && c.ChangesVersions() {
 		return errForming
 	}
 	return nil
 }
 
 // awaitVoters is checkVoters, but first waits a little if the roster has the boxes that are needed.
-func (l *Ledger) awaitVoters(ctx context.Context, c catalog.Command) error {
-	if err := l.checkHalt(); err != nil {
+func (w *Writer) awaitVoters(ctx context.Context, c catalog.Command) error {
+	if err := w.checkHalt(); err != nil {
 		return err
 	}
-	if l.checkVoters(c) != nil && voting.CanForm(voting.Eligible(l.Roster())) {
+	if w.checkVoters(c) != nil && voting.CanForm(voting.Eligible(w.view.Roster())) {
 		ctx, cancel := context.WithTimeout(ctx, electionTime)
 		defer cancel()
-		_ = l.replica.Reorganised.Until(ctx, func() bool { return l.checkVoters(c) == nil }) // the check below says how it went
+		_ = w.replica.Reorganised.Until(ctx, func() bool { return w.checkVoters(c) == nil }) // the check below says how it went
 	}
-	return l.checkVoters(c)
+	return w.checkVoters(c)
 }
 
 // IsNeededToVote reports whether a box is trusted, and the others are too few to be the voters without it.
-func (l *Ledger) IsNeededToVote(box roster.Box) bool {
-	member, _ := l.Roster().Lookup(box)
-	others := slices.DeleteFunc(voting.Eligible(l.Roster()), func(m roster.Member) bool { return m.Box == box })
+func (view *View) IsNeededToVote(box roster.Box) bool {
+	member, _ := view.Roster().Lookup(box)
+	others := slices.DeleteFunc(voting.Eligible(view.Roster()), func(m roster.Member) bool { return m.Box == box })
 	return member.Trusted && !voting.CanForm(others)
 }
 
@@ -51,10 +51,10 @@ func (l *Ledger) Vouch() error { return l.voter.Vouch() }
 
 // MayBeSecondLedger reports whether the ledger has nothing to lose, and may be a copy from before the network grew.
 // A build from before Format4 left no sign of that but a roster of one.
-func (l *Ledger) MayBeSecondLedger() bool {
-	members := l.Roster().Members()
-	isAlone := len(members) == 1 && members[0].Box == l.config.Self.Box && l.catalog.Summary().Records == 0
-	return isAlone || l.replica.IsProvisional()
+func (w *Writer) MayBeSecondLedger() bool {
+	members := w.view.Roster().Members()
+	isAlone := len(members) == 1 && members[0].Box == w.config.Self.Box && w.catalog.Summary().Records == 0
+	return isAlone || w.replica.IsProvisional()
 }
 
 // Met tells the ledger of a box that has shown its certificate. That may be the only way for a provisional ledger to learn of the network's.
@@ -68,13 +68,13 @@ func (l *Ledger) Met(box roster.Box) {
 }
 
 // Seek asks a box that is connected, and that the roster may not list, for any entries that this one lacks.
-func (l *Ledger) Seek(box roster.Box) {
-	l.follower.Hint(box, l.Position()+1)
+func (f *Freshness) Seek(box roster.Box) {
+	f.follower.Hint(box, f.view.Position()+1)
 }
 
 // seekFormed has a provisional ledger ask for the entries of a box whose ledger has formed. Its leader would follow nobody.
-func (l *Ledger) seekFormed() {
-	if box := l.replica.Formed(); box != "" && l.replica.IsProvisional() {
-		l.Seek(box)
+func (w *Writer) seekFormed() {
+	if box := w.replica.Formed(); box != "" && w.replica.IsProvisional() {
+		w.freshness.Seek(box)
 	}
 }

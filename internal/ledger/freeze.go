@@ -8,14 +8,14 @@ import (
 )
 
 // ErasuresFrozen reports whether a recovery or a restore has yet to be confirmed. Until then no rule, expiry, quota or deadline erases anything.
-func (l *Ledger) ErasuresFrozen() bool { return l.catalog.ErasuresFrozen() }
+func (view *View) ErasuresFrozen() bool { return view.catalog.ErasuresFrozen() }
 
 // IsUnconfirmed reports whether a version is from before such a recovery, and that may have given up its deletion or its successor.
-func (l *Ledger) IsUnconfirmed(v object.Version) bool {
-	return l.catalog.RecoveredSince(v) && l.catalog.IsInDoubt()
+func (view *View) IsUnconfirmed(v object.Version) bool {
+	return view.catalog.RecoveredSince(v) && view.catalog.IsInDoubt()
 }
 
 // ConfirmRecovery ends both.
-func (l *Ledger) ConfirmRecovery(ctx context.Context) error {
-	return l.Set(ctx, catalog.FreezeKey, nil)
+func (w *Writer) ConfirmRecovery(ctx context.Context) error {
+	return w.Set(ctx, catalog.FreezeKey, nil)
 }

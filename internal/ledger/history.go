@@ -16,43 +16,43 @@ const shareWait = time.Second
 type Place = catalog.Place
 
 // Here is the last place that this box has.
-func (l *Ledger) Here() Place { return l.catalog.Summary().Here() }
+func (view *View) Here() Place { return view.catalog.Summary().Here() }
 
 // PlaceOf is the place of a version that this box has heard of.
-func (l *Ledger) PlaceOf(v object.Version) Place { return l.catalog.PlaceOf(v) }
+func (view *View) PlaceOf(v object.Version) Place { return view.catalog.PlaceOf(v) }
 
 // GivenUp reports whether a forced recovery gave a position up. It is cheap enough for every read.
-func (l *Ledger) GivenUp(position object.Version) bool { return l.catalog.GivenUp(position) }
+func (view *View) GivenUp(position object.Version) bool { return view.catalog.GivenUp(position) }
 
 // Recovered reports whether there has been a forced recovery. It is as cheap.
-func (l *Ledger) Recovered() bool { return l.catalog.RecoveredSince(0) }
+func (view *View) Recovered() bool { return view.catalog.RecoveredSince(0) }
 
 // HistorySpan gives the first position and the id of the history span that has a position that this box has reached.
 // The id is zero if the position was given up, or its history span not recorded. It is as cheap.
-func (l *Ledger) HistoryID(position object.Version) (from object.Version, id uint64) {
-	t := l.catalog.HistoryOf(position)
+func (view *View) HistoryID(position object.Version) (from object.Version, id uint64) {
+	t := view.catalog.HistoryOf(position)
 	return t.From, t.ID
 }
 
 // Opening is the first position of another's epoch.
-func (*Ledger) Opening(position object.Version) object.Version {
+func (*View) Opening(position object.Version) object.Version {
 	return object.Opening(object.Epoch(position))
 }
 
 // Shares reports whether a box that is at some place follows this box's history. It waits only
 // if there has been an election that this box has yet to hear of, or the other is a rival.
-func (l *Ledger) Shares(ctx context.Context, theirs Place) bool {
+func (f *Freshness) Shares(ctx context.Context, theirs Place) bool {
 	agrees := func() bool {
-		own := l.Here()
+		own := f.view.Here()
 		unrecorded := theirs.HistoryID == 0 || own.HistoryID == 0 && own.Position > 0 // as in the middle of an upgrade
-		return unrecorded || own.HistoryID == theirs.HistoryID || l.catalog.Relate(theirs) == catalog.Ours
+		return unrecorded || own.HistoryID == theirs.HistoryID || f.catalog.Relate(theirs) == catalog.Ours
 	}
 	if agrees() {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, shareWait)
 	defer cancel()
-	_ = l.Await(ctx, theirs.Position) // part of the way may be enough
+	_ = f.Await(ctx, theirs.Position) // part of the way may be enough
 	return agrees()
 }
 
@@ -70,7 +70,7 @@ type Ticket struct {
 func (t Ticket) Place() Place { return Place{Position: t.Since, HistoryID: t.HistoryID} }
 
 // Ticket returns a ticket that lasts at least lifetime, if this box is up to date.
-func (l *Ledger) Ticket(lifetime time.Duration) Ticket {
-	s := l.catalog.Summary()
+func (view *View) Ticket(lifetime time.Duration) Ticket {
+	s := view.catalog.Summary()
 	return Ticket{Since: s.Mark.Position, HistoryID: s.HistorySpan.ID, Until: s.Tick + uint64(lifetime/voting.LedgerTick) + 1}
 }

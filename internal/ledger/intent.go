@@ -27,8 +27,8 @@ func (i Intent) Provenance() Provenance {
 }
 
 // SignIntent gives the signed form of an intent. It fails on an ordinary box.
-func (l *Ledger) SignIntent(r object.Record, t Ticket) ([]byte, error) {
-	uploadedMs := cmp.Or(r.PublishedUnixMs, l.Now().UnixMilli())
+func (e *Evidence) SignIntent(r object.Record, t Ticket) ([]byte, error) {
+	uploadedMs := cmp.Or(r.PublishedUnixMs, e.calendar.Now().UnixMilli())
 	body := wire.Encode(Intent{Ticket: t, UploadedUnixMs: uploadedMs, Record: object.Record{
 		Name:        r.Name,
 		Version:     r.Version,
@@ -44,7 +44,7 @@ func (l *Ledger) SignIntent(r object.Record, t Ticket) ([]byte, error) {
 	if len(body) > maxCommandBytes {
 		return nil, object.Refuse(object.TooLarge, "a ledger entry may have at most %d bytes", maxCommandBytes)
 	}
-	signature, err := l.config.Signer.Sign(append([]byte(intentPrefix), body...))
+	signature, err := e.config.Signer.Sign(append([]byte(intentPrefix), body...))
 	if err != nil {
 		return nil, fmt.Errorf("sign the intent to publish %s: %w", r.Name, err)
 	}
@@ -57,9 +57,9 @@ type signedIntent struct {
 }
 
 // ReadIntent reads what SignIntent gave, if a trusted box of this network signed it.
-func (l *Ledger) ReadIntent(data []byte) (_ Intent, isSigned bool) {
+func (e *Evidence) ReadIntent(data []byte) (_ Intent, isSigned bool) {
 	signed, err := wire.Decode[signedIntent](data)
-	if err != nil || !l.config.Signer.Verify(append([]byte(intentPrefix), signed.Body...), signed.Signature) {
+	if err != nil || !e.config.Signer.Verify(append([]byte(intentPrefix), signed.Body...), signed.Signature) {
 		return Intent{}, false
 	}
 	intent, err := wire.Decode[Intent](signed.Body)

@@ -6,12 +6,12 @@ import "harborline.example/tidewater/internal/roster"
 const letterPrefix = "tidewater letter\x00"
 
 // SignLetter signs a message with this box's own key, so that other boxes may carry it.
-func (l *Ledger) SignLetter(text []byte) []byte {
-	return l.config.Signer.SignAsBox(append([]byte(letterPrefix), text...))
+func (e *Evidence) SignLetter(text []byte) []byte {
+	return e.config.Signer.SignAsBox(append([]byte(letterPrefix), text...))
 }
 
 // IsLetterFrom reports whether a box is in the roster, and signed a letter.
-func (l *Ledger) IsLetterFrom(box roster.Box, text, signature []byte) bool {
-	member, isEnrolled := l.Roster().Lookup(box)
-	return isEnrolled && l.config.Signer.VerifyBox(member, append([]byte(letterPrefix), text...), signature)
+func (e *Evidence) IsLetterFrom(box roster.Box, text, signature []byte) bool {
+	member, isEnrolled := e.view.Roster().Lookup(box)
+	return isEnrolled && e.config.Signer.VerifyBox(member, append([]byte(letterPrefix), text...), signature)
 }

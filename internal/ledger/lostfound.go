@@ -63,64 +63,64 @@ func (u Unsigned) AdoptedAs() object.UploadID {
 }
 
 // Adopt offers files to the leader, and returns once this box has those adoptions that were made. Outcomes says which.
-func (l *Ledger) Adopt(ctx context.Context, orphans []Orphan) error {
-	if l.Format() < catalog.Format5 || !l.HasLeader() {
+func (w *Writer) Adopt(ctx context.Context, orphans []Orphan) error {
+	if w.view.Format() < catalog.Format5 || !w.freshness.HasLeader() {
 		return object.Refuse(object.NotNow, "nothing is adopted without a leader, or before an upgrade has finished")
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
 	for i, o := range orphans {
-		intent, isSigned := l.ReadIntent(o.Intent)
-		orphans[i].Disputed = isSigned && l.replica.IsDisputed(intent.Record.Upload)
+		intent, isSigned := w.evidence.ReadIntent(o.Intent)
+		orphans[i].Disputed = isSigned && w.replica.IsDisputed(intent.Record.Upload)
 	}
-	leader := l.catalog.Summary().VoterSet.Leader
-	position, err := wire.Ask[object.Version](ctx, l.config.Net, leader, peer.KindLedgerAdopt, peer.Bulk, orphans)
+	leader := w.catalog.Summary().VoterSet.Leader
+	position, err := wire.Ask[object.Version](ctx, w.config.Net, leader, peer.KindLedgerAdopt, peer.Bulk, orphans)
 	if err != nil {
 		return fmt.Errorf("offer %d files to %s: %w", len(orphans), leader, err)
 	}
-	return l.Await(ctx, position)
+	return w.freshness.Await(ctx, position)
 }
 
 // answerAdopt takes one request at a time, which bounds what stolen boxes can make it read, and keeps their allowances exact.
-func (l *Ledger) answerAdopt(ctx context.Context, from roster.Member, orphans []Orphan) (object.Version, error) {
-	holder, isEnrolled := l.Roster().Lookup(from.Box)
-	_, leading := l.voter.Role()
-	if !leading || !isEnrolled || len(orphans) > MaxOrphans || !from.Trusted && !l.allowances.spend(from.Box, time.Now()) {
-		return 0, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", l.config.Self.Box, from.Box)
+func (d *desk) answerAdopt(ctx context.Context, from roster.Member, orphans []Orphan) (object.Version, error) {
+	holder, isEnrolled := d.view.Roster().Lookup(from.Box)
+	_, leading := d.voter.Role()
+	if !leading || !isEnrolled || len(orphans) > MaxOrphans || !from.Trusted && !d.allowances.spend(from.Box, time.Now()) {
+		return 0, object.Refuse(object.NotNow, "%s does not lead the ledger, or has had too many requests from %s", d.config.Self.Box, from.Box)
 	}
 	holder.Trusted = from.Trusted
 	select {
-	case l.adopting <- struct{}{}:
-		defer func() { <-l.adopting }()
+	case d.adopting <- struct{}{}:
+		defer func() { <-d.adopting }()
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
 	var proposals errgroup.Group
 	proposals.SetLimit(adoptedAtOnce)
-	for _, c := range l.vetOrphans(holder, orphans) {
-		l.config.Log.Warn("adopting a file of unknown fate (see docs/guides/lost-and-found.md)", "name", c.Record.Name, "holder", holder.Box)
+	for _, c := range d.vetOrphans(holder, orphans) {
+		d.config.Log.Warn("adopting a file of unknown fate (see docs/guides/lost-and-found.md)", "name", c.Record.Name, "holder", holder.Box)
 		proposals.Go(func() error {
-			_, err := l.voter.Propose(ctx, c)
+			_, err := d.voter.Propose(ctx, c)
 			return err
 		})
 	}
 	err := proposals.Wait()
-	return l.Position(), err
+	return d.view.Position(), err
 }
 
 // vetOrphans gives an adoption for each file that the leader too finds Orphaned.
-func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions []catalog.Command) {
-	tick := l.catalog.Summary().Tick // first: any commit that the search misses then has its result until the adoption has expired
-	until := l.Ticket(requestLifetime).Until
+func (d *desk) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions []catalog.Command) {
+	tick := d.catalog.Summary().Tick // first: any commit that the search misses then has its result until the adoption has expired
+	until := d.view.Ticket(requestLifetime).Until
 	var uploads []Provenance
 	var records []object.Record
 	disputed := map[object.UploadID]bool{}
-	mayTakeWord := l.allowUnsigned(holder)
+	mayTakeWord := d.allowUnsigned(holder)
 	for _, o := range orphans {
-		if intent, isSigned := l.ReadIntent(o.Intent); isSigned {
+		if intent, isSigned := d.evidence.ReadIntent(o.Intent); isSigned {
 			r := intent.Record
 			r.PublishedUnixMs = intent.UploadedUnixMs
-			mayHaveDiffered := l.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
+			mayHaveDiffered := d.catalog.Summary().MayHaveDiffered(intent.Provenance().place().Position)
 			disputed[r.Upload] = o.Disputed && mayHaveDiffered && mayTakeWord(r.Size)
 			folder := ""
 			if disputed[r.Upload] {
@@ -135,19 +135,19 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 			records = append(records, object.Record{Name: name, Upload: u.AdoptedAs(), Size: u.Size, Root: u.Root, MD5: u.MD5})
 		}
 	}
-	for i, fate := range l.Outcomes(uploads) {
+	for i, fate := range d.evidence.Outcomes(uploads) {
 		c := catalog.Command{Op: catalog.OpAdopt, Record: records[i], Until: until, TicketUntil: uploads[i].Ticket.Until}
 		if disputed[c.Record.Upload] {
 			c.TicketUntil = 0 // so that this catalogue's refusal of it is passed over
 		}
 		c.Record.Version = 0
 		c.Record.Holders = []roster.Box{holder.Box}
-		c.Record.PublishedUnixMs = cmp.Or(c.Record.PublishedUnixMs, l.Now().UnixMilli())
+		c.Record.PublishedUnixMs = cmp.Or(c.Record.PublishedUnixMs, d.calendar.Now().UnixMilli())
 		if c.TicketUntil >= tick {
 			c.Until = min(c.Until, c.TicketUntil)
 		}
 		isOrphaned := fate.Outcome == Orphaned || fate.Outcome == Never && disputed[c.Record.Upload]
-		if _, isSettled := l.catalog.Settlement(c.Record.Upload, 0); isOrphaned && !isSettled {
+		if _, isSettled := d.catalog.Settlement(c.Record.Upload, 0); isOrphaned && !isSettled {
 			adoptions = append(adoptions, c)
 		}
 	}
@@ -156,18 +156,18 @@ func (l *Ledger) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions [
 
 // allowUnsigned returns a function that says whether a holder's own word will do for one more file. An ordinary box may be
 // stolen. So its word counts only in a network that has had files from before intents, and only for so much.
-func (l *Ledger) allowUnsigned(holder roster.Member) func(size int64) bool {
+func (d *desk) allowUnsigned(holder roster.Member) func(size int64) bool {
 	isListed := false
 	bytesLeft := holder.DiskBytes / unsignedDiskDivisor
 	filesLeft := maxUnsignedFiles
 	return func(size int64) bool {
 		isSound := size >= 0 && size <= object.MaxBytes
-		if !isSound || holder.Trusted || !l.catalog.Summary().Upgraded {
+		if !isSound || holder.Trusted || !d.catalog.Summary().Upgraded {
 			return isSound && holder.Trusted
 		}
 		if !isListed {
 			isListed = true
-			kept := l.Versions(object.LostFound+"/"+unsignedFolder(holder), "", 0, maxUnsignedFiles)
+			kept := d.view.Versions(object.LostFound+"/"+unsignedFolder(holder), "", 0, maxUnsignedFiles)
 			filesLeft -= len(kept)
 			for _, r := range kept {
 				bytesLeft -= r.Size

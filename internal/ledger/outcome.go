@@ -40,29 +40,29 @@ type Fate struct {
 }
 
 // Outcome is Outcomes for one upload that was given a ticket.
-func (l *Ledger) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
-	fate := l.Outcomes([]Provenance{{Upload: upload, Ticket: t}})[0]
+func (e *Evidence) Outcome(upload object.UploadID, t Ticket) (object.Record, UploadOutcome) {
+	fate := e.Outcomes([]Provenance{{Upload: upload, Ticket: t}})[0]
 	return fate.Record, fate.Outcome
 }
 
 // Outcomes says what became of some uploads, however long ago. It reads through the records since the
 // earliest ticket, at about 40 ms for 200,000, and through them all if any upload may be Orphaned.
-func (l *Ledger) Outcomes(uploads []Provenance) []Fate {
-	here := l.Here()
-	wasAgreed := l.replica.IsAgreed()
+func (e *Evidence) Outcomes(uploads []Provenance) []Fate {
+	here := e.view.Here()
+	wasAgreed := e.replica.IsAgreed()
 	fates := make([]Fate, len(uploads))
-	l.findRecords(uploads, fates)
+	e.findRecords(uploads, fates)
 	for i, p := range uploads {
 		if fates[i].Outcome != Committed {
-			fates[i] = l.judge(p)
+			fates[i] = e.judge(p)
 		}
 	}
 	// A record may have come meanwhile. Only one that is absent after the proof was read has gone.
 	if slices.ContainsFunc(fates, Fate.isWithoutRecord) {
-		l.findRecords(uploads, fates)
+		e.findRecords(uploads, fates)
 	}
 	// If the catalogue was replaced or closed, the parts may not fit together. If it is not the network's, it proves nothing.
-	if l.catalog.Relate(here) != catalog.Ours || !wasAgreed || !l.replica.IsAgreed() {
+	if e.catalog.Relate(here) != catalog.Ours || !wasAgreed || !e.replica.IsAgreed() {
 		for i, fate := range fates {
 			if fate.isWithoutRecord() {
 				fates[i] = Fate{}
@@ -75,8 +75,8 @@ func (l *Ledger) Outcomes(uploads []Provenance) []Fate {
 func (f Fate) isWithoutRecord() bool { return f.Outcome == Never || f.Outcome == Orphaned }
 
 // findRecords marks the uploads that have a record as Committed.
-func (l *Ledger) findRecords(uploads []Provenance, fates []Fate) {
-	after := l.Position()
+func (e *Evidence) findRecords(uploads []Provenance, fates []Fate) {
+	after := e.view.Position()
 	sought := map[object.UploadID][]int{}
 	var ids []object.UploadID
 	for i, p := range uploads {
@@ -86,7 +86,7 @@ func (l *Ledger) findRecords(uploads []Provenance, fates []Fate) {
 		case fates[i].Outcome == Orphaned: // its position means nothing here
 			after = 0
 		case p.Version != 0:
-			if rec, found := l.Lookup(p.Version); found && rec.Upload == p.Upload {
+			if rec, found := e.view.Lookup(p.Version); found && rec.Upload == p.Upload {
 				fates[i] = Fate{Outcome: Committed, Record: rec}
 			}
 			continue
@@ -101,7 +101,7 @@ func (l *Ledger) findRecords(uploads []Provenance, fates []Fate) {
 	if len(ids) == 0 {
 		return
 	}
-	for _, rec := range l.FindUploads(ids, after) {
+	for _, rec := range e.view.FindUploads(ids, after) {
 		for _, i := range sought[rec.Upload] {
 			fates[i] = Fate{Outcome: Committed, Record: rec}
 		}
@@ -109,16 +109,16 @@ func (l *Ledger) findRecords(uploads []Provenance, fates []Fate) {
 }
 
 // judge says what it means if the catalogue has no record of an upload.
-func (l *Ledger) judge(p Provenance) Fate {
-	isUpToDate := l.HasLeader() // first, so that the rest is read of a catalogue that is at least that new
-	now := l.catalog.Summary()
-	relation := l.catalog.Relate(p.place())
-	isDisputed := l.replica.IsDisputed(p.Upload)
+func (e *Evidence) judge(p Provenance) Fate {
+	isUpToDate := e.freshness.HasLeader() // first, so that the rest is read of a catalogue that is at least that new
+	now := e.catalog.Summary()
+	relation := e.catalog.Relate(p.place())
+	isDisputed := e.replica.IsDisputed(p.Upload)
 	if isDisputed {
 		p.Ticket.Until = 0 // only an adoption settles it
 	}
-	if at, isSettled := l.catalog.Settlement(p.Upload, p.Ticket.Until); isSettled {
-		if rec, found := l.Lookup(at); found && rec.Upload == p.Upload {
+	if at, isSettled := e.catalog.Settlement(p.Upload, p.Ticket.Until); isSettled {
+		if rec, found := e.view.Lookup(at); found && rec.Upload == p.Upload {
 			return Fate{Outcome: Committed, Record: rec}
 		}
 		return Fate{Outcome: Never}
@@ -126,7 +126,7 @@ func (l *Ledger) judge(p Provenance) Fate {
 	hasEnded := p.Ticket.Until == 0 || now.Tick > p.Ticket.Until
 	isOurs := relation == catalog.Ours
 	switch {
-	case p.Ticket.HistoryID == 0 || isOurs && l.PlaceOf(p.place().Position).HistoryID == 0: // nothing says whose history it is of
+	case p.Ticket.HistoryID == 0 || isOurs && e.view.PlaceOf(p.place().Position).HistoryID == 0: // nothing says whose history it is of
 		return orphanedIf(isUpToDate && hasEnded)
 	case relation == catalog.Ahead:
 		// A box is given bytes only in a history span that it has heard of. If it is up to date and has left that history span short
@@ -136,7 +136,7 @@ func (l *Ledger) judge(p Provenance) Fate {
 		return Fate{Outcome: Orphaned}
 	case !hasEnded:
 		return Fate{Outcome: Pending}
-	case p.Version == 0 && l.catalog.Interrupted(p.Ticket.Since, p.Ticket.Until):
+	case p.Version == 0 && e.catalog.Interrupted(p.Ticket.Since, p.Ticket.Until):
 		return Fate{Outcome: Orphaned}
 	}
 	return Fate{Outcome: Never}

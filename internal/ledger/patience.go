@@ -21,24 +21,24 @@ const (
 
 // A patience decides for how long one request waits for the leader.
 type patience struct {
-	ledger *Ledger
-	began  time.Time
-	least  time.Duration
+	freshness *Freshness
+	began     time.Time
+	least     time.Duration
 	// position and asOf are the ledger's and the lease's, at lastProgress.
 	position     object.Version
 	asOf         time.Time
 	lastProgress time.Time
 }
 
-func (l *Ledger) newPatience(least time.Duration) patience {
-	return patience{ledger: l, began: time.Now(), least: least, position: l.Position(), asOf: l.replica.Lease.AsOf()}
+func (f *Freshness) newPatience(least time.Duration) patience {
+	return patience{freshness: f, began: time.Now(), least: least, position: f.view.Position(), asOf: f.replica.Lease.AsOf()}
 }
 
 // hasRunOut is asked every retryEvery.
 func (p *patience) hasRunOut() bool {
 	waited := time.Since(p.began)
 	silence := p.silence()
-	mayElect := silence > 2*replica.RenewEvery && p.ledger.hasVotersInReach()
+	mayElect := silence > 2*replica.RenewEvery && p.freshness.hasVotersInReach()
 	return waited >= p.least && shouldGiveUp(waited, silence, mayElect)
 }
 
@@ -46,8 +46,8 @@ func (p *patience) hasRunOut() bool {
 // however old it is when it comes. If writes gave up on a leader that is only behind, their clients would stage
 // the bytes again and their aborts be proposed too, and it would never catch up.
 func (p *patience) silence() time.Duration {
-	lease := p.ledger.replica.Lease
-	position := p.ledger.Position()
+	lease := p.freshness.replica.Lease
+	position := p.freshness.view.Position()
 	asOf := lease.AsOf()
 	if position != p.position || asOf.After(p.asOf) {
 		p.position = position
@@ -68,19 +68,19 @@ func shouldGiveUp(waited, silence time.Duration, mayElect bool) bool {
 
 // hasVotersInReach reports whether most of the voters answer this box, and probes them for the next call.
 // An ordinary box doesn't ask: no client waits for its writes, and there are thousands of such boxes.
-func (l *Ledger) hasVotersInReach() bool {
-	if !l.config.Self.Trusted {
+func (f *Freshness) hasVotersInReach() bool {
+	if !f.config.Self.Trusted {
 		return false
 	}
-	voters := l.catalog.Summary().VoterSet.Voters()
+	voters := f.catalog.Summary().VoterSet.Voters()
 	inReach := 0
 	for _, box := range voters {
-		if box == l.config.Self.Box {
+		if box == f.config.Self.Box {
 			inReach++
 			continue
 		}
-		l.config.Net.Probe(box)
-		if !l.config.Net.Link(box).Suspect {
+		f.config.Net.Probe(box)
+		if !f.config.Net.Link(box).Suspect {
 			inReach++
 		}
 	}
@@ -88,9 +88,9 @@ func (l *Ledger) hasVotersInReach() bool {
 }
 
 // withPatience gives a context that ends when a write would give up, and no sooner than electionTime.
-func (l *Ledger) withPatience(ctx context.Context) (context.Context, context.CancelFunc) {
+func (f *Freshness) withPatience(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, vacancyTime)
-	patience := l.newPatience(electionTime)
+	patience := f.newPatience(electionTime)
 	go func() {
 		defer cancel()
 		for sleep.For(ctx, retryEvery) && !patience.hasRunOut() {

@@ -29,8 +29,8 @@ const (
 )
 
 // Usage returns how many bytes count toward a bucket's quota, and that quota, which is zero if it has none.
-func (l *Ledger) Usage(bucket string) (usedBytes, quotaBytes int64) {
-	return l.catalog.Usage(bucket).Bytes, l.Bucket(bucket).Quota(l.defaultQuota())
+func (view *View) Usage(bucket string) (usedBytes, quotaBytes int64) {
+	return view.catalog.Usage(bucket).Bytes, view.Bucket(bucket).Quota(view.defaultQuota())
 }
 
 // quotaToVariants is how much larger a bucket's quota is than the room for its compressed variants.
@@ -38,12 +38,12 @@ func (l *Ledger) Usage(bucket string) (usedBytes, quotaBytes int64) {
 const quotaToVariants = 2
 
 // RoomForVariants is how many more bytes of compressed variants a bucket may keep, beside its quota.
-func (l *Ledger) RoomForVariants(bucket string) int64 {
-	_, quota := l.Usage(bucket)
+func (view *View) RoomForVariants(bucket string) int64 {
+	_, quota := view.Usage(bucket)
 	if quota == 0 {
 		return math.MaxInt64
 	}
-	return quota/quotaToVariants - l.catalog.Usage(bucket).VariantBytes
+	return quota/quotaToVariants - view.catalog.Usage(bucket).VariantBytes
 }
 
 // A rosterQuota is the default quota for one roster.
@@ -53,12 +53,12 @@ type rosterQuota struct {
 }
 
 // defaultQuota is that of a bucket with an origin. It is worked out once for each roster.
-func (l *Ledger) defaultQuota() int64 {
-	members := l.Roster()
-	known := l.rosterQuota.Load()
+func (view *View) defaultQuota() int64 {
+	members := view.Roster()
+	known := view.rosterQuota.Load()
 	if known == nil || known.roster != members {
 		known = &rosterQuota{roster: members, bytes: defaultQuotaOf(members.Members())}
-		l.rosterQuota.Store(known)
+		view.rosterQuota.Store(known)
 	}
 	return known.bytes
 }
@@ -90,10 +90,10 @@ func defaultQuotaOf(members []roster.Member) int64 {
 }
 
 // defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
-func (l *Ledger) defaultQuotaFor(c catalog.Command) int64 {
-	hasOrigin := l.Bucket(c.Record.Name.Bucket()).Origin != ""
+func (view *View) defaultQuotaFor(c catalog.Command) int64 {
+	hasOrigin := view.Bucket(c.Record.Name.Bucket()).Origin != ""
 	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || addsRecord(c) && hasOrigin {
-		return l.defaultQuota()
+		return view.defaultQuota()
 	}
 	return 0
 }
@@ -102,15 +102,15 @@ func addsRecord(c catalog.Command) bool { return c.Op == catalog.OpPublish || c.
 
 // proposeFetch is the leader's. Only it sees every fetch that is on its way into the log, so it has the last word on the room
 // that is left. Fetches are too many to be vetted in turn: each counts those before it as if they had been taken.
-func (l *Ledger) proposeFetch(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+func (d *desk) proposeFetch(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	bucket := c.Record.Name.Bucket()
-	if l.Bucket(bucket).Origin == "" { // it was taken away during the fetch, so nothing would ever correct this answer
-		return l.voter.Propose(ctx, c.Vetoed(object.NotNow))
+	if d.view.Bucket(bucket).Origin == "" { // it was taken away during the fetch, so nothing would ever correct this answer
+		return d.voter.Propose(ctx, c.Vetoed(object.NotNow))
 	}
-	earlier := l.fetches.enter(bucket, c.Record.Size)
-	defer l.fetches.leave(bucket, c.Record.Size)
-	c.DefaultQuota = l.defaultQuotaForFetch(bucket, earlier)
-	return l.voter.Propose(ctx, c)
+	earlier := d.fetches.enter(bucket, c.Record.Size)
+	defer d.fetches.leave(bucket, c.Record.Size)
+	c.DefaultQuota = d.view.defaultQuotaForFetch(bucket, earlier)
+	return d.voter.Propose(ctx, c)
 }
 
 // pendingFetches has the bytes, by bucket, that the leader has proposed and its catalogue may not yet count. The zero value is ready.
@@ -142,62 +142,62 @@ func (p *pendingFetches) leave(bucket string, bytes int64) {
 
 // defaultQuotaForFetch is the default quota, or less once all the buckets that have it have fetched their fill, so that this
 // one makes way sooner. An entry evicts only from its own bucket, so a latecomer has a little room of its own on top.
-func (l *Ledger) defaultQuotaForFetch(bucket string, pendingBytes map[string]int64) int64 {
-	quota := l.defaultQuota()
+func (view *View) defaultQuotaForFetch(bucket string, pendingBytes map[string]int64) int64 {
+	quota := view.defaultQuota()
 	room := fetchedQuotas * quota
 	sharers := int64(1)
 	var coming int64
-	for name, b := range l.Buckets() {
+	for name, b := range view.Buckets() {
 		if name != bucket && b.Origin != "" && b.QuotaBytes == 0 {
-			pulled := l.catalog.Usage(name).PulledBytes
+			pulled := view.catalog.Usage(name).PulledBytes
 			room -= pulled
 			coming += max(0, min(pendingBytes[name], quota-pulled)) // beyond its quota, a fetch only replaces others
 			sharers++
 		}
 	}
-	own := l.catalog.Usage(bucket)
+	own := view.catalog.Usage(bucket)
 	room -= min(coming, max(0, room-own.PulledBytes)) // and so it does once the room that is free has gone
 	published := own.Bytes - own.PulledBytes
 	return min(quota, published+max(room, quota/sharers))
 }
 
 // RoomForFetched is how many bytes from its origin a bucket may now keep, before the oldest of them make way.
-func (l *Ledger) RoomForFetched(bucket string) int64 {
-	quota := l.Bucket(bucket).Quota(l.defaultQuotaForFetch(bucket, nil))
-	own := l.catalog.Usage(bucket)
+func (view *View) RoomForFetched(bucket string) int64 {
+	quota := view.Bucket(bucket).Quota(view.defaultQuotaForFetch(bucket, nil))
+	own := view.catalog.Usage(bucket)
 	return cmp.Or(quota, math.MaxInt64) - (own.Bytes - own.PulledBytes)
 }
 
 // RoomForQueries is the part of RoomForFetched that answers to queries may have, before the oldest of them make way.
-func (l *Ledger) RoomForQueries(bucket string) int64 {
-	room := l.RoomForFetched(bucket)
-	own := l.catalog.Usage(bucket)
+func (view *View) RoomForQueries(bucket string) int64 {
+	room := view.RoomForFetched(bucket)
+	own := view.catalog.Usage(bucket)
 	return room - (own.PulledBytes - own.Queries.Bytes)
 }
 
 // MayPullVariants reports whether a fetched version may have variants. sizes has its own, and theirs.
-func (l *Ledger) MayPullVariants(name object.Name, sizes ...int64) bool {
-	quota := l.Bucket(name.Bucket()).Quota(l.defaultQuotaForFetch(name.Bucket(), nil))
-	return l.catalog.MayPullVariants(name, cmp.Or(quota, math.MaxInt64), sizes...)
+func (view *View) MayPullVariants(name object.Name, sizes ...int64) bool {
+	quota := view.Bucket(name.Bucket()).Quota(view.defaultQuotaForFetch(name.Bucket(), nil))
+	return view.catalog.MayPullVariants(name, cmp.Or(quota, math.MaxInt64), sizes...)
 }
 
 // shrinkToQuota finishes making way in a bucket. One entry evicts only so much, and it may stop at a variant whose version is
 // further on, having freed nothing. So each round has twice as many. It leaves what is fetched meanwhile to those who fetch it.
-func (l *Ledger) shrinkToQuota(ctx context.Context, bucket string) error {
+func (w *Writer) shrinkToQuota(ctx context.Context, bucket string) error {
 	ctx = caller.Itself(ctx)
-	began := l.Position()
+	began := w.view.Position()
 	for entries := 1; ; entries = min(2*entries, maxShrinkEntries) {
-		before := l.catalog.Usage(bucket)
-		used, quota := l.Usage(bucket)
-		if l.Bucket(bucket).Origin == "" || quota == 0 || used <= quota || max(before.Evicted, before.Queries.Evicted) >= began {
+		before := w.catalog.Usage(bucket)
+		used, quota := w.view.Usage(bucket)
+		if w.view.Bucket(bucket).Origin == "" || quota == 0 || used <= quota || max(before.Evicted, before.Queries.Evicted) >= began {
 			return nil
 		}
 		var round errgroup.Group
 		for range entries {
-			round.Go(func() error { return l.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket}) })
+			round.Go(func() error { return w.submit(ctx, catalog.Command{Op: catalog.OpConfigure, Key: bucket}) })
 		}
 		err := round.Wait()
-		after := l.catalog.Usage(bucket)
+		after := w.catalog.Usage(bucket)
 		if err != nil || after.Evicted == before.Evicted && after.Queries.Evicted == before.Queries.Evicted {
 			return err
 		}

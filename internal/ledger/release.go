@@ -8,13 +8,13 @@ import (
 )
 
 // Staged returns a name's latest staged versions, newest first.
-func (l *Ledger) Staged(name object.Name) []object.Record { return l.catalog.Staged(name) }
+func (view *View) Staged(name object.Name) []object.Record { return view.catalog.Staged(name) }
 
 // CatchUp returns once this box has everything that was committed before the call. It waits out an election.
-func (l *Ledger) CatchUp(ctx context.Context) error {
-	ctx, cancel := l.withPatience(ctx)
+func (f *Freshness) CatchUp(ctx context.Context) error {
+	ctx, cancel := f.withPatience(ctx)
 	defer cancel()
-	if !l.AwaitFresh(ctx) || l.Confirm(ctx, func() bool { return false }) != nil {
+	if !f.AwaitFresh(ctx) || f.Confirm(ctx, func() bool { return false }) != nil {
 		return object.Refuse(object.NotNow, "this box can't reach the ledger's leader, so nothing changed: try again, or try another box")
 	}
 	return nil
@@ -23,45 +23,45 @@ func (l *Ledger) CatchUp(ctx context.Context) error {
 // Deploy makes some staged versions a bucket's next release, in one entry, and returns the release's number.
 // If request is not empty, and is that of one of the bucket's recent releases, nothing changes.
 // Unless replaces is zero, it must be the present release.
-func (l *Ledger) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error) {
+func (w *Writer) Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error) {
 	// It is NotNow because an earlier try of the same request may yet commit.
-	if err := l.checkRoom(object.NotNow); err != nil && !l.catalog.Deployed(bucket, request) {
+	if err := w.view.checkRoom(object.NotNow); err != nil && !w.catalog.Deployed(bucket, request) {
 		return 0, err
 	}
-	result, err := l.write(ctx, catalog.Command{
+	result, err := w.write(ctx, catalog.Command{
 		Op:      catalog.OpDeploy,
 		Key:     bucket,
 		Files:   catalog.FilesOf(files),
 		Rules:   rules,
 		Value:   []byte(request),
-		Record:  object.Record{PublishedUnixMs: l.Now().UnixMilli()},
+		Record:  object.Record{PublishedUnixMs: w.calendar.Now().UnixMilli()},
 		Premise: catalog.Premise{Release: replaces},
 	})
 	return result.Previous, err
 }
 
 // Repeat returns the release that a request has made already, or zero if this box knows of none.
-func (l *Ledger) Repeat(ctx context.Context, bucket, request string) (object.Version, error) {
-	if !l.catalog.Deployed(bucket, request) {
+func (w *Writer) Repeat(ctx context.Context, bucket, request string) (object.Version, error) {
+	if !w.catalog.Deployed(bucket, request) {
 		return 0, nil
 	}
 	// The first try may have ended before its entry was on three boxes in two sites, and another write sees to that.
 	// Its one file is no version, so it can't make a release.
-	return l.Deploy(ctx, bucket, []object.Version{0}, object.SiteRules{}, request, 0)
+	return w.Deploy(ctx, bucket, []object.Version{0}, object.SiteRules{}, request, 0)
 }
 
 // Earlier describes the last of a bucket's releases that differs from its present one.
-func (l *Ledger) Earlier(bucket string) (object.Release, error) { return l.catalog.Earlier(bucket) }
+func (view *View) Earlier(bucket string) (object.Release, error) { return view.catalog.Earlier(bucket) }
 
 // RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
-func (l *Ledger) RulesSince(bucket string) object.Version { return l.catalog.RulesSince(bucket) }
+func (view *View) RulesSince(bucket string) object.Version { return view.catalog.RulesSince(bucket) }
 
 // FilesOf gives the staged versions of a bucket's present release, in order.
-func (l *Ledger) FilesOf(bucket string) []object.Version { return l.catalog.FilesOf(bucket) }
+func (view *View) FilesOf(bucket string) []object.Version { return view.catalog.FilesOf(bucket) }
 
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.
-func (l *Ledger) HeadersOf(bucket string, release object.Version) (text string, known bool) {
-	return l.catalog.HeadersOf(bucket, release)
+func (view *View) HeadersOf(bucket string, release object.Version) (text string, known bool) {
+	return view.catalog.HeadersOf(bucket, release)
 }
 
 // explainDeploy puts the refusal of a release into words.

@@ -12,12 +12,12 @@ import (
 const maxReachBytes = 320
 
 // self is this box as an announcement gives it. Only Relist changes its Reach.
-func (l *Ledger) self() roster.Member {
-	self := l.config.Self
-	listed, _ := l.Roster().Lookup(self.Box)
+func (w *Writer) self() roster.Member {
+	self := w.config.Self
+	listed, _ := w.view.Roster().Lookup(self.Box)
 	self.Reach = listed.Reach
-	if l.config.Addr != nil {
-		self.Addr = l.config.Addr()
+	if w.config.Addr != nil {
+		self.Addr = w.config.Addr()
 	}
 	return self
 }
@@ -28,23 +28,23 @@ func (l *Ledger) Listable() (current, reach bool) {
 }
 
 // Relist changes what the roster says of where this box is.
-func (l *Ledger) Relist(ctx context.Context, addr string, reach roster.PackedReach) error {
-	self := l.config.Self
+func (w *Writer) Relist(ctx context.Context, addr string, reach roster.PackedReach) error {
+	self := w.config.Self
 	self.Addr = addr
 	self.Reach = reach
-	return l.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: self})
+	return w.submit(ctx, catalog.Command{Op: catalog.OpAnnounce, Member: self})
 }
 
 // vouchFor is what the leader will list of an ordinary box's word on itself.
 // Riders are steered by the observed address, so that is the one that the leader sees, whatever the box says.
-func (l *Ledger) vouchFor(m roster.Member) roster.Member {
-	if len(m.Reach) > maxReachBytes || l.Format() < catalog.Format4 {
+func (d *desk) vouchFor(m roster.Member) roster.Member {
+	if len(m.Reach) > maxReachBytes || d.view.Format() < catalog.Format4 {
 		m.Reach = ""
 	}
 	reach := m.Reach.Unpack()
 	reach.Observed = ""
-	if reach.Hidden && l.config.SeenAt != nil {
-		reach.Observed = l.config.SeenAt(m.Box)
+	if reach.Hidden && d.config.SeenAt != nil {
+		reach.Observed = d.config.SeenAt(m.Box)
 	}
 	m.Reach = reach.Pack()
 	return m

@@ -25,32 +25,32 @@ type Retention = catalog.Retention
 func RetentionKey(bucket string) string { return catalog.RetentionPrefix + bucket }
 
 // retain has the leader keep a sweep going until nothing is due. It decides nothing: see catalog.OpSweep.
-func (l *Ledger) retain(ctx context.Context) {
+func (d *desk) retain(ctx context.Context) {
 	for sleep.For(ctx, tickPoll) {
-		reorganised := l.replica.Reorganised.Next()
-		if l.catalog.Summary().VoterSet.Leader != l.config.Self.Box {
+		reorganised := d.replica.Reorganised.Next()
+		if d.catalog.Summary().VoterSet.Leader != d.config.Self.Box {
 			select {
 			case <-reorganised: // an election is an entry
 			case <-ctx.Done():
 			}
 			continue
 		}
-		for l.catalog.NeedsSweep() && sleep.For(ctx, sweepRest) {
-			if err := l.proposeSweeps(ctx); err != nil {
-				l.config.Log.Debug("the sweep will go on later", "err", err)
+		for d.catalog.NeedsSweep() && sleep.For(ctx, sweepRest) {
+			if err := d.proposeSweeps(ctx); err != nil {
+				d.config.Log.Debug("the sweep will go on later", "err", err)
 				break
 			}
 		}
 	}
 }
 
-func (l *Ledger) proposeSweeps(ctx context.Context) error {
+func (d *desk) proposeSweeps(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTime)
 	defer cancel()
 	var proposals errgroup.Group
 	for range sweepsAtOnce {
 		proposals.Go(func() error {
-			_, err := l.voter.Propose(ctx, catalog.Command{Op: catalog.OpSweep})
+			_, err := d.voter.Propose(ctx, catalog.Command{Op: catalog.OpSweep})
 			return err
 		})
 	}

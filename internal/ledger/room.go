@@ -40,15 +40,15 @@ func (l *Ledger) reportRoom(ctx context.Context) {
 	}
 }
 
-func (l *Ledger) saysCramped(box roster.Box) bool {
-	_, said := l.Setting(crampedPrefix + string(box))
+func (view *View) saysCramped(box roster.Box) bool {
+	_, said := view.Setting(crampedPrefix + string(box))
 	return said
 }
 
 // checkRoom refuses, for a reason, unless a majority of the voters have room for more records.
-func (l *Ledger) checkRoom(reason object.Reason) error {
-	voters := l.catalog.Summary().VoterSet.Voters()
-	cramped := slices.DeleteFunc(slices.Clone(voters), func(box roster.Box) bool { return !l.saysCramped(box) })
+func (view *View) checkRoom(reason object.Reason) error {
+	voters := view.catalog.Summary().VoterSet.Voters()
+	cramped := slices.DeleteFunc(slices.Clone(voters), func(box roster.Box) bool { return !view.saysCramped(box) })
 	if len(cramped) == 0 || 2*len(cramped) < len(voters) {
 		return nil
 	}

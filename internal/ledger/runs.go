@@ -59,14 +59,14 @@ func (ws *writers) end(box roster.Box, committed object.Version) {
 }
 
 // beginWrite refuses a proposal that may be a dead process's, and come after its successor's. If it doesn't, call writers.end.
-func (l *Ledger) beginWrite(box roster.Box, p proposal) error {
-	summary := l.catalog.Summary()
-	if !l.voter.LeadsIn(summary.Mark.Term) { // or the catalogue may lack the last change of leader
-		return object.Refuse(object.NotNow, "%s does not lead the ledger", l.config.Self.Box)
+func (d *desk) beginWrite(box roster.Box, p proposal) error {
+	summary := d.catalog.Summary()
+	if !d.voter.LeadsIn(summary.Mark.Term) { // or the catalogue may lack the last change of leader
+		return object.Refuse(object.NotNow, "%s does not lead the ledger", d.config.Self.Box)
 	}
 	// The successor may have written through another leader.
 	predatesVoters := p.Position < summary.VoterSet.Changed
-	if predatesVoters || !l.writers.begin(box, p, summary.Mark.Position) {
+	if predatesVoters || !d.writers.begin(box, p, summary.Mark.Position) {
 		return object.Refuse(object.NotNow, "the proposal may be from before a restart of %s", box)
 	}
 	return nil

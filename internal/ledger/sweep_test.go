@@ -50,7 +50,7 @@ func TestA404sVersionIsBelowAPublishThatCameJustAfterTheNameWasLookedUp(t *testi
 
 	next := s.publish("b/next", 1)[0]
 	s.wait(time.Minute)
-	if got := (&Ledger{catalog: s.Catalog}).Forgotten("b/next"); got <= expired || got >= next {
+	if got := (&View{catalog: s.Catalog}).Forgotten("b/next"); got <= expired || got >= next {
 		t.Errorf("the 404 has version %d, which is not between %d and %d", got, expired, next)
 	}
 }

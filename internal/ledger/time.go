@@ -13,8 +13,8 @@ import (
 
 // Age is how long a majority of the voters have seen pass, on their monotonic clocks, since a record was committed.
 // It is never more than the truth. It is up to 25 s less, and stands still while the ledger has no leader.
-func (l *Ledger) Age(r object.Record) time.Duration {
-	return age(l.catalog.Summary().Time.ElapsedMs, r)
+func (view *View) Age(r object.Record) time.Duration {
+	return age(view.catalog.Summary().Time.ElapsedMs, r)
 }
 
 func age(elapsedMs int64, r object.Record) time.Duration {
@@ -24,17 +24,17 @@ func age(elapsedMs int64, r object.Record) time.Duration {
 // Date is the date by a majority of the voters' clocks, and owes nothing to this box's wall clock. It is current,
 // to within 30 s, once the box has had it from a leader or a trusted box since its machine booted, even if it is then
 // cut off or restarted. Until then it is a lower bound.
-func (l *Ledger) Date() (date time.Time, current bool) {
-	d := l.date()
+func (cal *Calendar) Date() (date time.Time, current bool) {
+	d := cal.date()
 	return d.Earliest, d.Current
 }
 
-func (l *Ledger) date() replica.Date {
-	heard := l.replica.Date()
+func (cal *Calendar) date() replica.Date {
+	heard := cal.replica.Date()
 	if heard.Current {
 		return heard
 	}
-	kept, known := l.bootDate.Date()
+	kept, known := cal.bootDate.Date()
 	if !known {
 		return heard
 	}
@@ -45,19 +45,19 @@ func (l *Ledger) date() replica.Date {
 }
 
 // keepDate hands the date on to the box's next start, once a leader has vouched for it.
-func (l *Ledger) keepDate() error {
-	d := l.replica.Date()
+func (cal *Calendar) keepDate() error {
+	d := cal.replica.Date()
 	if !d.Current {
 		return nil
 	}
-	return l.bootDate.Keep(d.Earliest)
+	return cal.bootDate.Keep(d.Earliest)
 }
 
 // Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
 // A slow clock prolongs nothing that the box has heard the end of, and a fast one counts only until Date is current.
-func (l *Ledger) Now() time.Time {
-	date, current := l.Date()
-	own := l.config.Wall()
+func (cal *Calendar) Now() time.Time {
+	date, current := cal.Date()
+	own := cal.config.Wall()
 	ahead := own.Sub(date)
 	isFast := current && ahead > replica.ClockTolerance
 	if ahead < 0 || isFast {
@@ -68,7 +68,7 @@ func (l *Ledger) Now() time.Time {
 
 // Latest is Now for a decision that grants something until a date. When this box's own clock is wrong, Now is behind
 // the truth, and nothing says by how much. Then Latest is the latest that it could be, which may be centuries on.
-func (l *Ledger) Latest() time.Time { return latest(l.date(), l.config.Wall()) }
+func (cal *Calendar) Latest() time.Time { return latest(cal.date(), cal.config.Wall()) }
 
 func latest(d replica.Date, own time.Time) time.Time {
 	ahead := own.Sub(d.Earliest)
@@ -84,9 +84,9 @@ func latest(d replica.Date, own time.Time) time.Time {
 }
 
 // clockError is how far this box's wall clock is ahead of the voters', or zero if it is within the tolerance or that can't be told.
-func (l *Ledger) clockError() time.Duration {
-	date, current := l.Date()
-	ahead := l.config.Wall().Sub(date)
+func (cal *Calendar) clockError() time.Duration {
+	date, current := cal.Date()
+	ahead := cal.config.Wall().Sub(date)
 	isSlow := ahead < -replica.ClockTolerance
 	isFast := current && ahead > replica.ClockTolerance
 	if isSlow || isFast {

@@ -9,27 +9,29 @@ import (
 
 // Transact commits a transaction, and returns its position once that is on three boxes in two sites.
 // After a Conflict it had no effect, and this box has the entries that it conflicted with.
-func (l *Ledger) Transact(ctx context.Context, bucket string, t object.Transaction) (object.Version, error) {
-	if err := l.checkRoom(object.NoRoom); err != nil {
+func (w *Writer) Transact(ctx context.Context, bucket string, t object.Transaction) (object.Version, error) {
+	if err := w.view.checkRoom(object.NoRoom); err != nil {
 		return 0, err
 	}
-	now := object.Record{PublishedUnixMs: l.Now().UnixMilli()}
-	result, err := l.write(ctx, catalog.Command{Op: catalog.OpTransact, Key: bucket, Transaction: &t, Record: now})
+	now := object.Record{PublishedUnixMs: w.calendar.Now().UnixMilli()}
+	result, err := w.write(ctx, catalog.Command{Op: catalog.OpTransact, Key: bucket, Transaction: &t, Record: now})
 	return result.Position, err
 }
 
 // Receipt finds a call to a service that has taken effect under an Idempotency-Key.
-func (l *Ledger) Receipt(id object.ReceiptID) (object.Receipt, bool) { return l.catalog.Receipt(id) }
+func (view *View) Receipt(id object.ReceiptID) (object.Receipt, bool) {
+	return view.catalog.Receipt(id)
+}
 
 // First returns the newest record of the first name that begins with prefix and comes after another. It may be a deletion.
-func (l *Ledger) First(prefix, after string) (object.Record, bool) {
-	return l.catalog.First(prefix, after)
+func (view *View) First(prefix, after string) (object.Record, bool) {
+	return view.catalog.First(prefix, after)
 }
 
 // Save returns once an entry that this box has is on three boxes in two sites. Its own write may have ended before that.
-func (l *Ledger) Save(ctx context.Context, position object.Version) error {
-	return l.savers.await(ctx, position, l.config.Self.Box, nil)
+func (w *Writer) Save(ctx context.Context, position object.Version) error {
+	return w.savers.await(ctx, position, w.config.Self.Box, nil)
 }
 
 // LastWritten is the position of a name's latest write, as a fence is tested against it.
-func (l *Ledger) LastWritten(name object.Name) object.Version { return l.catalog.LastWritten(name) }
+func (view *View) LastWritten(name object.Name) object.Version { return view.catalog.LastWritten(name) }

@@ -82,16 +82,16 @@ func (l *Ledger) askErased(ctx context.Context, versions []object.Version) []obj
 	return nil
 }
 
-func (l *Ledger) answerErased(_ context.Context, from roster.Member, q erasedQuestion) ([]object.Version, error) {
-	refusal := object.Refuse(object.NotNow, "%s does not lead the ledger of %s, or has had too many requests from it", l.config.Self.Box, from.Box)
-	if _, leading := l.voter.Role(); !leading || q.Here.Position > l.Position() || len(q.Versions) > maxUnheard || !l.allowances.spend(from.Box, time.Now()) {
+func (d *desk) answerErased(_ context.Context, from roster.Member, q erasedQuestion) ([]object.Version, error) {
+	refusal := object.Refuse(object.NotNow, "%s does not lead the ledger of %s, or has had too many requests from it", d.config.Self.Box, from.Box)
+	if _, leading := d.voter.Role(); !leading || q.Here.Position > d.view.Position() || len(q.Versions) > maxUnheard || !d.allowances.spend(from.Box, time.Now()) {
 		return nil, refusal
 	}
 	erased := slices.DeleteFunc(q.Versions, func(v object.Version) bool {
-		_, isKept := l.Lookup(v)
+		_, isKept := d.view.Lookup(v)
 		return isKept || v > q.Here.Position
 	})
-	if l.catalog.Relate(q.Here) != catalog.Ours || !l.replica.IsAgreed() { // last, since a catalogue that has been closed finds nothing
+	if d.catalog.Relate(q.Here) != catalog.Ours || !d.replica.IsAgreed() { // last, since a catalogue that has been closed finds nothing
 		return nil, refusal
 	}
 	return erased, nil

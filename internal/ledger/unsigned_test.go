@@ -13,7 +13,7 @@ func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *tes
 	holder := roster.Member{Box: "pier-1", DiskBytes: 400}
 	s.do(catalog.Command{Op: catalog.OpEnrol, Member: holder})
 	s.do(catalog.BeginFormat(catalog.Format4, 1))
-	l := &Ledger{catalog: s.Catalog}
+	l := &desk{catalog: s.Catalog, view: &View{catalog: s.Catalog}}
 	name := lostFoundName(unsignedFolder(holder), "", Provenance{})
 	adopted := s.do(catalog.Command{Op: catalog.OpAdopt, Until: 1, Record: object.Record{Name: name, Upload: object.UploadID{1}, Size: 60}})
 

@@ -34,16 +34,16 @@ type candidate struct {
 }
 
 // proposeVetted proposes a command, or its refusal if it fails a test that only the leader makes. See catalog.Vet.
-func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
+func (d *desk) proposeVetted(ctx context.Context, c catalog.Command) (voting.Receipt, error) {
 	if c.IsFetch() {
-		return l.proposeFetch(ctx, c)
+		return d.proposeFetch(ctx, c)
 	}
-	c = l.dated(c)
+	c = d.dated(c)
 	subject := c.Subject()
 	if subject == "" {
-		return l.voter.Propose(ctx, c)
+		return d.voter.Propose(ctx, c)
 	}
-	lane := l.laneOf(subject)
+	lane := d.laneOf(subject)
 	own := lane.enter(c)
 	defer lane.leave(own)
 	for {
@@ -56,7 +56,7 @@ func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.R
 		}
 		var err error
 		if lane.has(own) { // or the last round took it
-			err = l.vetRound(ctx, lane)
+			err = d.vetRound(ctx, lane)
 		}
 		<-lane.turn
 		if err != nil {
@@ -66,16 +66,16 @@ func (l *Ledger) proposeVetted(ctx context.Context, c catalog.Command) (voting.R
 }
 
 // vetRound proposes as many of a lane's oldest requests as can be vetted together.
-func (l *Ledger) vetRound(ctx context.Context, lane *lane) error {
-	barrier, err := l.passBarrier(ctx)
+func (d *desk) vetRound(ctx context.Context, lane *lane) error {
+	barrier, err := d.passBarrier(ctx)
 	if err != nil {
 		return err
 	}
-	candidates, entries := lane.take(l.catalog.VetTogether)
+	candidates, entries := lane.take(d.catalog.VetTogether)
 	var proposals sync.WaitGroup
 	for i, c := range candidates {
 		proposals.Go(func() {
-			c.receipt, c.err = l.voter.ProposeAfter(ctx, barrier, entries[i])
+			c.receipt, c.err = d.voter.ProposeAfter(ctx, barrier, entries[i])
 			close(c.done)
 		})
 	}
@@ -85,12 +85,12 @@ func (l *Ledger) vetRound(ctx context.Context, lane *lane) error {
 
 // passBarrier commits an empty entry. The log may hold a request that an earlier leader vetted, or whose asker gave up.
 // Once the empty one has been applied, so has that.
-func (l *Ledger) passBarrier(ctx context.Context) (voting.Receipt, error) {
-	return l.voter.Propose(ctx, catalog.Command{})
+func (d *desk) passBarrier(ctx context.Context) (voting.Receipt, error) {
+	return d.voter.Propose(ctx, catalog.Command{})
 }
 
-func (l *Ledger) laneOf(subject string) *lane {
-	return &l.vetting[roster.Score(subject, 0)%vettingLanes]
+func (d *desk) laneOf(subject string) *lane {
+	return &d.vetting[roster.Score(subject, 0)%vettingLanes]
 }
 
 func (lane *lane) enter(request catalog.Command) *candidate {
