@@ -38,6 +38,7 @@ const (
 	gaveUp     verdict = iota // its client has left, or its patience has ended
 	tryAgain                  // and then call endTurn
 	crowdedOut                // by newer reads
+	noBeat                    // its name has no record, and no leader confirms that
 )
 
 // A heldRead is one wait. Its fields but the first two are guarded by heldReads.mu.

@@ -52,12 +52,14 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 		}
 		*answer = api.Answer{}
 		h := &heldRead{began: began, need: r.needOf(q, err, pause)}
-		switch r.awaitTurn(waiting, h) {
+		switch r.awaitTurnOrBeat(waiting, h, q, err) {
 		case tryAgain:
 			err = r.try(ctx, q, answer)
 			r.endTurn(h, admission.IsShed(err))
 		case crowdedOut:
 			return r.Gate.Refuse(ctx)
+		case noBeat:
+			return r.refuseMissing(err)
 		}
 		pause = min(2*pause, longestPause)
 	}

@@ -25,7 +25,8 @@ func getPatiently(t *testing.T, url string, keepAlive bool, interims chan<- int)
 		return 0
 	}
 	request.Header.Set("Prefer", "wait=60, processing")
-	request.Close = !keepAlive // the fast path leaves such a request to net/http
+	request.Header.Set("Tidewater-Min-Version", "1") // or a name with no record is soon given up
+	request.Close = !keepAlive                       // the fast path leaves such a request to net/http
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		t.Error(err)

@@ -24,12 +24,13 @@ func TestABoxSaysThatANameDoesNotExistOnlyWhenItIsSure(t *testing.T) {
 	n.Cut("s3")
 	o := publishSoon(t, near, "menus/new")
 	patient := make(chan harness.Answer, 1)
-	hopeless := make(chan harness.Answer, 1)
-	go func() { patient <- far.Get(o.Name, "Prefer", "wait=25") }()
-	go func() { hopeless <- far.Get("menus/never", "Prefer", "wait=25") }()
+	seen := fmt.Sprint(near.Get(o.Name).Version())
+	go func() { patient <- far.Get(o.Name, "Prefer", "wait=25", "Tidewater-Min-Version", seen) }()
 	harness.Must(t, far.Get(o.Name).Refuses(http.StatusServiceUnavailable))
-	harness.Must(t, far.Get("menus/never").Refuses(http.StatusServiceUnavailable))
+	harness.Must(t, far.Get("menus/never", "Prefer", "wait=25").Refuses(http.StatusServiceUnavailable))
 	n.Heal()
 	harness.Must(t, (<-patient).Is(o))
-	harness.Must(t, (<-hopeless).Refuses(http.StatusNotFound))
+	harness.Within(t, harness.VisibleIn, "a 404", func() error {
+		return far.Get("menus/never").Refuses(http.StatusNotFound)
+	})
 }
