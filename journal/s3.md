@@ -95,5 +95,5 @@ The name is kept in the record's `Multipart`, so no entry changes. A link in the
 One request's deletions go newest last, and so copy nothing that they erase. One at a time and newest first, emptying a key copies each version once.
 
 Erasing what covers a marker leaves two markers, where Amazon has one. I first told the extra one by its erased predecessor, but
-`mc undo --last 2` makes a real marker look the same, and a withdrawn file would have come back. So the covered marker is erased instead, and the new one
-takes its place. A request that then names the old marker's ID does nothing: a tool must list again between undos, as `mc` does.
+`mc undo --last 2` makes a real marker look the same, and a withdrawn file would have come back. I then erased the covered marker instead, but a request that named it
+next did nothing, and said that it had. Now the new marker is tagged as a repeat of the old, by a second entry.

@@ -253,12 +253,12 @@ func (c *call) walkVersions(afterKey string, below object.Version) iter.Seq2[str
 		older := func(name object.Name, below object.Version) bool {
 			// A version is listed as its latest repeat, or a tool would erase it as an old one.
 			first, _ := c.Catalog.At(name, below)
-			isListed := map[object.Version]bool{originalOf(&first): true}
+			isListed := map[object.Version]bool{c.originalOf(&first): true}
 			for rec, ok := c.Catalog.Before(name, below); ok; rec, ok = c.Catalog.Before(name, rec.Version) {
-				if isListed[originalOf(&rec)] {
+				if isListed[c.originalOf(&rec)] {
 					continue
 				}
-				isListed[originalOf(&rec)] = true
+				isListed[c.originalOf(&rec)] = true
 				if !yield(name.Key(), &rec) {
 					return false
 				}

@@ -19,7 +19,8 @@ import (
 // so this port publishes that one again, and treats the repeat and its original as one version.
 
 const (
-	// repeatPrefix and the original's number are a repeat's Multipart. No upload has such an ID.
+	// repeatPrefix and the original's number are a repeat's Multipart, or a marker's tags.
+	// No upload has such an ID, and no client can tag a marker.
 	repeatPrefix = "repeats-"
 	// maxUndoRounds is how often a deletion looks again at a name that others keep changing.
 	maxUndoRounds = 16
@@ -29,8 +30,12 @@ const (
 )
 
 // originalOf gives the version that a record repeats, or else the record's own.
-func originalOf(rec *object.Record) object.Version {
-	number, isRepeat := strings.CutPrefix(rec.Multipart, repeatPrefix)
+func (c *call) originalOf(rec *object.Record) object.Version {
+	link := rec.Multipart
+	if rec.Deleted {
+		link = c.tagsOf(rec)
+	}
+	number, isRepeat := strings.CutPrefix(link, repeatPrefix)
 	if !isRepeat {
 		return rec.Version
 	}
@@ -46,7 +51,7 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 	}
 	original := version
 	if rec, isKept := c.Catalog.At(name, version); isKept {
-		original = originalOf(&rec)
+		original = c.originalOf(&rec)
 	}
 	for range maxUndoRounds {
 		newest, _ := c.Catalog.Newest(name)
@@ -60,9 +65,10 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 		if err != nil {
 			return err
 		}
-		leftMarker, err := c.eraseEach(name, c.withRepeats(&newest, name, original, version)...)
-		if err == nil && leftMarker && covered.Deleted { // the new marker takes this one's place
-			_, err = c.eraseEach(name, covered.Version)
+		uncovered := c.originalOf(&covered)
+		marker, err := c.eraseEach(name, c.withRepeats(&newest, name, original, version))
+		if err == nil && marker.Version != 0 && covered.Deleted {
+			err = c.markAsRepeat(&marker, uncovered)
 		}
 		if err != nil {
 			return err
@@ -70,9 +76,9 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 		// Another request may have erased a version while it was being repeated. Each looks again
 		// after its own commit, so one of the two sees both.
 		if _, isKept := c.Catalog.At(name, covered.Version); covered.Version != 0 && !isKept {
-			original = originalOf(&covered)
+			original = uncovered
 		}
-		if now, isKnown := c.Catalog.Newest(name); !isKnown || originalOf(&now) != original {
+		if now, isKnown := c.Catalog.Newest(name); !isKnown || c.originalOf(&now) != original {
 			return nil
 		}
 	}
@@ -91,12 +97,12 @@ func reasonOf(err error) object.Reason {
 // is zero if the name's newest is not among them, or nothing else is left.
 func (c *call) coveredBy(newest *object.Record, original object.Version) (object.Record, error) {
 	rec := *newest
-	if originalOf(&rec) != original {
+	if c.originalOf(&rec) != original {
 		return object.Record{}, nil
 	}
 	for range maxVersionsSearched {
 		rec, _ = c.Catalog.Before(rec.Name, rec.Version)
-		if originalOf(&rec) != original {
+		if c.originalOf(&rec) != original {
 			return rec, nil
 		}
 	}
@@ -136,7 +142,7 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 		Parts:       rec.Parts,
 		PartsMD5:    rec.MD5,
 		Tags:        c.tagsOf(rec),
-		Multipart:   repeatPrefix + reply.Decimal(originalOf(rec)),
+		Multipart:   repeatPrefix + reply.Decimal(c.originalOf(rec)),
 		Copied:      &object.Source{},
 		Permit:      func() error { return c.permitIn(turn) },
 		Patience:    turn.Patience(),
@@ -151,7 +157,7 @@ func (c *call) withRepeats(newest *object.Record, name object.Name, original, na
 	fromNamed, _ := c.Catalog.At(name, named)
 	for _, rec := range [...]object.Record{*newest, fromNamed} {
 		for searched := 0; searched < maxVersionsSearched && rec.Version > original; searched++ {
-			if originalOf(&rec) == original {
+			if c.originalOf(&rec) == original {
 				versions = append(versions, rec.Version)
 			}
 			rec, _ = c.Catalog.Before(name, rec.Version)
@@ -161,14 +167,27 @@ func (c *call) withRepeats(newest *object.Record, name object.Name, original, na
 	return slices.Compact(versions)
 }
 
-// eraseEach reports whether the last version was the name's newest, and so left a marker.
-func (c *call) eraseEach(name object.Name, versions ...object.Version) (leftMarker bool, err error) {
+// eraseEach gives the marker that the ledger left, if the last version was the name's newest.
+func (c *call) eraseEach(name object.Name, versions []object.Version) (marker object.Record, err error) {
 	for _, version := range versions {
-		marker, err := c.Publisher.Erase(c.ctx, name, version)
+		marker, err = c.Publisher.Erase(c.ctx, name, version)
 		if err != nil && reasonOf(err) != object.NotFound {
-			return false, err
+			return object.Record{}, err
 		}
-		leftMarker = marker.Version != 0
 	}
-	return leftMarker, nil
+	return marker, nil
+}
+
+// markAsRepeat has the marker that an erasure left stand for the one that it uncovered, since S3
+// would have only that one.
+func (c *call) markAsRepeat(marker *object.Record, original object.Version) error {
+	ctx := caller.Itself(c.ctx)
+	link := noTags + repeatPrefix + reply.Decimal(original)
+	if err := c.Settings.Set(ctx, marker.TagsKey(), []byte(link)); err != nil {
+		return err
+	}
+	if _, isKept := c.Catalog.At(marker.Name, marker.Version); !isKept { // so nothing else would remove it
+		return c.Settings.Set(ctx, marker.TagsKey(), nil)
+	}
+	return nil
 }

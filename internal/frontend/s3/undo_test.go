@@ -147,3 +147,15 @@ func TestUndoingSeveralAtOnceStopsAtTheDeletionBeforeThem(t *testing.T) {
 	must(r.DeleteObjects(r.ctx, &sdk.DeleteObjectsInput{Bucket: r.bucket, Delete: &types.Delete{Objects: all[:2]}}))
 	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting("menu")))
 }
+
+func TestUndosByIDsThatWereListedBeforehandGoBackThroughMarkers(t *testing.T) {
+	r := history(t, "soup", "", "", "pie")
+	all, _ := r.versions()
+	for _, v := range all[:3] {
+		r.erase("menu", v.VersionId)
+		if v != all[2] {
+			r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting("menu")))
+		}
+	}
+	r.reads(r.getting("menu"), "soup")
+}
