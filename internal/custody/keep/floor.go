@@ -11,9 +11,11 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A file goes between floor/ and kept/ by being renamed. So that needs no room, and the box is never without the bytes.
+// A file goes between floor/ and kept/ by being renamed. So that needs no room, and the box is
+// never without the bytes.
 
-// Candidates implements repair.Keepers. Kept copies may outlast the last ordinary box, so it lists none only where trusted boxes are too many to ask.
+// Candidates implements repair.Keepers. Kept copies may outlast the last ordinary box, so it lists
+// none only where trusted boxes are too many to ask.
 func (k *TrustedHolder) Candidates() []roster.Box {
 	const mostAsked = 32
 	trustedHolders := k.membership().trustedHolders
@@ -70,13 +72,15 @@ func (s *Shelf) moveToFloor(floor *store.Floor, rec object.Record, as store.Labe
 	return err
 }
 
-// Retire implements repair.Keepers. The floor copy may have counted as one of the two, and so becomes a kept copy.
+// Retire implements repair.Keepers. The floor copy may have counted as one of the two, and so
+// becomes a kept copy.
 func (k *TrustedHolder) Retire(rec object.Record) error {
 	present, found := k.cfg.Ledger.Lookup(rec.Version)
 	if !found {
 		return object.Refuse(object.NotFound, "version %d has left the catalogue", rec.Version) // so its file goes by Discard, if at all
 	}
-	// A named box gives way only to names. So if there are just three others, each has this moment read its copy again.
+	// A named box gives way only to names. So if there are just three others, each has this moment
+	// read its copy again.
 	others := slices.DeleteFunc(slices.Clone(present.Holders), func(box roster.Box) bool { return box == k.self.Box })
 	haveVouched := len(others) == custody.FloorBoxes && len(others) < len(present.Holders) && slices.Equal(present.Holders, rec.Holders)
 	isWanted := k.isNeeded() && custody.IsExposed(present, k.cfg.Ledger.Roster()) && !(haveVouched && k.namesSuffice(others))
@@ -115,7 +119,8 @@ func isMissing(floor *store.Floor, upload object.UploadID) bool {
 	return errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
 }
 
-// Discard implements repair.Keepers. A trusted box trashes the file, unless it saw that no rule erased it.
+// Discard implements repair.Keepers. A trusted box trashes the file, unless it saw that no rule
+// erased it.
 func (k *TrustedHolder) Discard(was object.Record, wasSeen bool) (err error) {
 	k.erasures.mu.Lock()
 	byRule, isByRule := k.erasures.onFloor[was.Upload]

@@ -22,10 +22,12 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// drainPatience is how long a drain waits for the next of its kept copies to be taken over by two sites, before it settles for one.
+// drainPatience is how long a drain waits for the next of its kept copies to be taken over by two
+// sites, before it settles for one.
 const drainPatience = 20 * time.Second
 
-// HandOn returns nil, on a box that is being drained, once other trusted holders have all that it keeps, and its trash.
+// HandOn returns nil, on a box that is being drained, once other trusted holders have all that it
+// keeps, and its trash.
 func (k *TrustedHolder) HandOn(ctx context.Context) error {
 	if k.shelf == nil {
 		return nil
@@ -59,7 +61,8 @@ func (k *TrustedHolder) handOnKept(ctx context.Context) error {
 	return nil
 }
 
-// evictAll has one other trusted holder make a copy of each kept version, if none has, and then gives up this box's.
+// evictAll has one other trusted holder make a copy of each kept version, if none has, and then
+// gives up this box's.
 func (k *TrustedHolder) evictAll(ctx context.Context) {
 	var evictions errgroup.Group
 	evictions.SetLimit(evictionWave)
@@ -75,7 +78,8 @@ func (k *TrustedHolder) evictAll(ctx context.Context) {
 	_ = evictions.Wait() // none fails
 }
 
-// A trashPart is a KindOfferTrash request, by which a box offers one of its trash files, and a KindReadTrash request, for the chunk at an offset of that.
+// A trashPart is a KindOfferTrash request, by which a box offers one of its trash files, and a
+// KindReadTrash request, for the chunk at an offset of that.
 type trashPart struct {
 	From    roster.Box      `cbor:"1,keyasint,omitempty"`
 	Upload  object.UploadID `cbor:"2,keyasint"`
@@ -112,8 +116,9 @@ func (k *TrustedHolder) handOnTrash(ctx context.Context) error {
 	return nil
 }
 
-// offerTrash reports whether trusted holders in two sites now hold a file, or one does and no other can. That is also true of a file which has been deleted.
-// counted are known to hold it already, and unsound have files that it should replace.
+// offerTrash reports whether trusted holders in two sites now hold a file, or one does and no other
+// can. That is also true of a file which has been deleted. counted are known to hold it already,
+// and unsound have files that it should replace.
 func (k *TrustedHolder) offerTrash(ctx context.Context, h trashFile, counted, unsound []roster.Member) bool {
 	_, err := k.shelf.disk.Stat(h.path())
 	if err != nil {
@@ -149,8 +154,8 @@ func (s *Shelf) readNote(h trashFile) []byte {
 	return note
 }
 
-// takeTrash reports whether this box holds an offered file, synced. False means that it has no room or is leaving too,
-// or that a publisher may have erased the file, which is then not spread.
+// takeTrash reports whether this box holds an offered file, synced. False means that it has no room
+// or is leaving too, or that a publisher may have erased the file, which is then not spread.
 func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTrash bool, err error) {
 	ownNote, _ := k.erasures.recent.Peek(offer.Upload)
 	if isByRule(ownNote) {

@@ -20,12 +20,14 @@ import (
 
 const (
 	roomy = 100 << 20
-	// soon is the time for a survey and a copy. later also covers a trusted holder's grace, or a repair.
+	// soon is the time for a survey and a copy. later also covers a trusted holder's grace, or a
+	// repair.
 	soon  = 10 * time.Second
 	later = 2 * time.Minute
 )
 
-// trustedHolders are the trusted boxes of every scenario, each in a site of its own. Nine more sites have an ordinary box each.
+// trustedHolders are the trusted boxes of every scenario, each in a site of its own. Nine more
+// sites have an ordinary box each.
 var trustedHolders = []roster.Box{"t0-0", "t1-0", "t2-0"}
 
 func members(trustedHolderBytes ...int64) (all []roster.Member) {
@@ -72,7 +74,8 @@ func publishMany(t *testing.T, n *custodytest.Network, count, size int) (records
 	return records
 }
 
-// publishUntil returns the first version whose floor has so many trusted boxes, and releases the rest.
+// publishUntil returns the first version whose floor has so many trusted boxes, and releases the
+// rest.
 func publishUntil(t *testing.T, n *custodytest.Network, trusted, size int) object.Record {
 	t.Helper()
 	for range 200 {
@@ -205,7 +208,8 @@ func TestAnotherTrustedHolderTakesTheFirstCopyWhenThePublishersBoxHasNoRoom(t *t
 	})
 }
 
-// dropCopiesAtEachCommit has every ordinary holder throw its copy away, just after it has said that it has one.
+// dropCopiesAtEachCommit has every ordinary holder throw its copy away, just after it has said that
+// it has one.
 func dropCopiesAtEachCommit(n *custodytest.Network) {
 	n.Log.Refuse(func() (commit bool, err error) {
 		for _, box := range n.Names(trustedHolders...) {

@@ -13,24 +13,28 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A kept copy of a live version may be its last, whatever the ledger names. So it is deleted only as a floor copy is:
-// its box steps back, has others read theirs again, and then deletes. Of several that do so at once, the last to step back
-// has witnesses that stay. A floor copy is a witness until it steps back, since it then becomes a kept copy. rules/kept.pml is the model.
+// A kept copy of a live version may be its last, whatever the ledger names. So it is deleted only
+// as a floor copy is: its box steps back, has others read theirs again, and then deletes. Of
+// several that do so at once, the last to step back has witnesses that stay. A floor copy is a
+// witness until it steps back, since it then becomes a kept copy. rules/kept.pml is the model.
 
 const (
 	// One call of MakeWay tries evictionWaves of up to evictionWave copies.
 	evictionWave  = 32
 	evictionWaves = 8
-	// sparedFor is how long a copy that could not make way is not tried again, since each try has other boxes read theirs.
+	// sparedFor is how long a copy that could not make way is not tried again, since each try has
+	// other boxes read theirs.
 	sparedFor = time.Minute
 	// evictionRest follows a try to give demand copies their room back that freed nothing.
 	evictionRest = 10 * time.Second
-	// maxReproofs bounds how often one deletion is proved again. Each lapse means that the disk was busy with other files.
+	// maxReproofs bounds how often one deletion is proved again. Each lapse means that the disk was
+	// busy with other files.
 	maxReproofs = 8
 )
 
-// deleteOnProof is the only path by which a kept copy of a live version leaves the disk. It reports whether it has.
-// Deletions whose proofs lapse in the queue for a slow disk are proved again one at a time, so that they don't form that queue again.
+// deleteOnProof is the only path by which a kept copy of a live version leaves the disk. It reports
+// whether it has. Deletions whose proofs lapse in the queue for a slow disk are proved again one at
+// a time, so that they don't form that queue again.
 func (k *TrustedHolder) deleteOnProof(ctx context.Context, rec object.Record, prove func() bool) bool {
 	isGone, hasLapsed := k.proveAndDelete(rec, prove)
 	if !hasLapsed {
@@ -73,8 +77,8 @@ func (k *TrustedHolder) letGo(ctx context.Context, rec object.Record, counted []
 	})
 }
 
-// evict deletes a copy that is wanted, for the sake of its room. That takes a whole floor, and one of some other trusted holders
-// unless the version may go unkept.
+// evict deletes a copy that is wanted, for the sake of its room. That takes a whole floor, and one
+// of some other trusted holders unless the version may go unkept.
 func (k *TrustedHolder) evict(ctx context.Context, rec object.Record, others []roster.Member) bool {
 	isWitness := func(m roster.Member) bool { return !m.Draining && k.vouches(ctx, m.Box, rec) }
 	isGone := k.deleteOnProof(ctx, rec, func() bool {
@@ -95,7 +99,8 @@ func (k *TrustedHolder) MakeWay(ctx context.Context, bytes int64, rehearse func(
 	return k.clearTrashFor(bytes, rehearse) || k.evictFor(ctx, bytes)
 }
 
-// evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has deleted any.
+// evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has
+// deleted any.
 func (k *TrustedHolder) evictFor(ctx context.Context, bytes int64) bool {
 	var freed atomic.Int64
 	for range evictionWaves {
@@ -130,7 +135,8 @@ func (s *Shelf) pickToEvict(bytes int64) (versions []object.Version) {
 	return versions
 }
 
-// yieldToDemand gives demand copies their room back when the floor has grown into it. That may be by an upload which then fails, so no trash file goes.
+// yieldToDemand gives demand copies their room back when the floor has grown into it. That may be
+// by an upload which then fails, so no trash file goes.
 func (k *TrustedHolder) yieldToDemand(ctx context.Context) {
 	for sleep.Tick(ctx, tick) {
 		excess := -k.shelf.room()

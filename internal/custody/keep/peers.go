@@ -15,17 +15,21 @@ import (
 )
 
 const (
-	// checkInterval is the least time between two checks of one trusted holder. Only one is checked in a tick, however many there are.
+	// checkInterval is the least time between two checks of one trusted holder. Only one is checked
+	// in a tick, however many there are.
 	checkInterval = 3 * time.Second
 	// askTimeout ends a call to a box that answers pings and nothing else.
 	askTimeout = 15 * time.Second
-	// grace is how long a trusted holder may be silent before its copies are made again. It covers a reboot.
+	// grace is how long a trusted holder may be silent before its copies are made again. It covers
+	// a reboot.
 	grace = time.Minute
-	// behindGrace is how long a trusted holder may be behind the ledger before others take charge of its versions. It covers an election.
+	// behindGrace is how long a trusted holder may be behind the ledger before others take charge
+	// of its versions. It covers an election.
 	behindGrace = 10 * time.Second
 )
 
-// A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only how the trusted holder is.
+// A survey is a KindKeptSurvey request: which of these uploads do you have? With none, it asks only
+// how the trusted holder is.
 type survey struct {
 	Uploads []object.UploadID `cbor:"1,keyasint,omitempty"`
 	// Verify, in their place, asks for one version's copy to be read again and hashed.
@@ -49,7 +53,8 @@ type surveyReply struct {
 	Lost []object.Version `cbor:"122,keyasint,omitempty"`
 	// Number 5 is retired.
 
-	// Trash is the set of those that it has in its trash, and Unsound of those whose trash files don't count.
+	// Trash is the set of those that it has in its trash, and Unsound of those whose trash files
+	// don't count.
 	Trash   []byte `cbor:"7,keyasint,omitempty"`
 	Unsound []byte `cbor:"8,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
@@ -68,7 +73,8 @@ type peerState struct {
 	// checked is when its last regular check began, and awaited where this box's ledger then was.
 	checked time.Time
 	awaited object.Version
-	// keptUp is when a check last found it following the ledger. isIdle is set once that is too long ago: its copies count, but it is in charge of nothing.
+	// keptUp is when a check last found it following the ledger. isIdle is set once that is too
+	// long ago: its copies count, but it is in charge of nothing.
 	keptUp time.Time
 	isIdle bool
 	// isKnown is set once it has answered or failed to. silentSince is zero unless it last failed.
@@ -131,7 +137,8 @@ func (k *TrustedHolder) atWork() []roster.Member {
 	return slices.DeleteFunc(k.inReach(), func(m roster.Member) bool { return m.Draining || k.peers.get(m.Box).isIdle })
 }
 
-// isUnsure reports whether some trusted holder's copies can't be seen, and can't yet be given up for lost.
+// isUnsure reports whether some trusted holder's copies can't be seen, and can't yet be given up
+// for lost.
 func (k *TrustedHolder) isUnsure() bool {
 	return slices.ContainsFunc(k.membership().trustedHolders, func(m roster.Member) bool {
 		state := k.peers.get(m.Box)
@@ -156,7 +163,8 @@ func (k *TrustedHolder) watchPeers(ctx context.Context) {
 	}
 }
 
-// check asks how a trusted holder is, and notes whether it still hears of new versions. ask notes the rest.
+// check asks how a trusted holder is, and notes whether it still hears of new versions. ask notes
+// the rest.
 func (k *TrustedHolder) check(ctx context.Context, box roster.Box) {
 	position := k.cfg.Ledger.Position()
 	reply, err := k.ask(ctx, box, survey{Awaited: min(position, k.peers.get(box).awaited)})
@@ -176,7 +184,8 @@ func (k *TrustedHolder) check(ctx context.Context, box roster.Box) {
 	})
 }
 
-// ask puts a survey to a trusted holder, and looks into whatever that one has lost. If that can't be told, it has the catalogue swept.
+// ask puts a survey to a trusted holder, and looks into whatever that one has lost. If that can't
+// be told, it has the catalogue swept.
 func (k *TrustedHolder) ask(ctx context.Context, box roster.Box, question survey) (reply surveyReply, err error) {
 	question.Losses = k.peers.get(box).losses
 	if box == k.self.Box {
@@ -201,7 +210,8 @@ func (k *TrustedHolder) ask(ctx context.Context, box roster.Box, question survey
 		case !s.isSilent():
 			s.silentSince = time.Now()
 		}
-		// This box gets no grace: while its disk hangs it takes charge of nothing, and so must catch up afterwards.
+		// This box gets no grace: while its disk hangs it takes charge of nothing, and so must
+		// catch up afterwards.
 		s.isGivenUp = s.isSilent() && (time.Since(s.silentSince) >= grace || box == k.self.Box)
 		areLossesListed := reply.Losses == was.losses || reply.Losses-question.Losses == uint64(len(reply.Lost))
 		if s.isGivenUp != was.isGivenUp || err == nil && was.isKnown && !areLossesListed {
@@ -211,7 +221,8 @@ func (k *TrustedHolder) ask(ctx context.Context, box roster.Box, question survey
 	return reply, err
 }
 
-// call asks one box, for as long as it shows signs of life and the timeout allows. It dials no suspect: the transport watches for their return.
+// call asks one box, for as long as it shows signs of life and the timeout allows. It dials no
+// suspect: the transport watches for their return.
 func call[Reply any](ctx context.Context, net peer.Network, to roster.Box, kind peer.Kind, request any, timeout time.Duration) (none Reply, _ error) {
 	if net.Link(to).Suspect {
 		waiting, cancel := context.WithTimeout(ctx, tick)
@@ -239,7 +250,8 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 	if question.Verify.Version != 0 && k.reread(question.Verify) {
 		uploads = []object.UploadID{question.Verify.Upload}
 	}
-	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the copy has gone.
+	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the
+	// copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
 	var floor, kept, trash, unsound big.Int
 	for i, upload := range uploads {
@@ -270,7 +282,8 @@ func (k *TrustedHolder) reread(rec object.Record) bool {
 // whereabouts are the trusted boxes that have one version, by their kind of copy.
 type whereabouts struct{ floor, kept, trash, unsound []roster.Member }
 
-// surveyAll asks each trusted holder in reach about some versions, in one message. The answers are in the same order.
+// surveyAll asks each trusted holder in reach about some versions, in one message. The answers are
+// in the same order.
 func (k *TrustedHolder) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
 	var question survey
 	for _, rec := range records {

@@ -20,7 +20,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// crowd asks a box for all the room that its floor could have, as a repair does, and keeps what it gets.
+// crowd asks a box for all the room that its floor could have, as a repair does, and keeps what it
+// gets.
 func crowd(t *testing.T, b *custodytest.Box) {
 	b.TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
 	usage := b.Floor.Usage()
@@ -107,7 +108,8 @@ func TestAPublishThatNoTrustedBoxHasRoomForIsRefusedAndNotRecorded(t *testing.T)
 	})
 }
 
-// expectTrustedCopies publishes many versions, each of which must be acknowledged, and be on a trusted box by then.
+// expectTrustedCopies publishes many versions, each of which must be acknowledged, and be on a
+// trusted box by then.
 func expectTrustedCopies(t *testing.T, n *custodytest.Network, size int) {
 	t.Helper()
 	for range 20 {
@@ -131,7 +133,8 @@ func TestATrustedHolderWhoseAnswerIsLostIsNotTakenToBeFull(t *testing.T) {
 	})
 }
 
-// A renamingPublisher's records name a trusted box that was sent nothing, as when a copyset changes hands before the commit.
+// A renamingPublisher's records name a trusted box that was sent nothing, as when a copyset changes
+// hands before the commit.
 type renamingPublisher struct{ *publishing.Publisher }
 
 func (p renamingPublisher) PublishIf(ctx context.Context, in api.Upload, check func(object.Record) error) (object.Record, error) {

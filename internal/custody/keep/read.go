@@ -43,7 +43,8 @@ func (s *Shelf) readChunk(path string, rec object.Record, index int) ([]byte, er
 	return chunk, store.ReadFull(s.disk, path, chunk, span.Offset)
 }
 
-// ChunkHashes returns the version's, checked against its record. Do not modify them. The first call reads the whole copy.
+// ChunkHashes returns the version's, checked against its record. Do not modify them. The first call
+// reads the whole copy.
 func (s *Shelf) ChunkHashes(rec object.Record) (object.ChunkHashes, error) {
 	if !s.Has(rec) {
 		return nil, errAbsent

@@ -24,7 +24,8 @@ const (
 	keptDir = "kept"
 	// incomingPrefix begins the name of a file on its way in. Those are cleared at every start.
 	incomingPrefix = "incoming-"
-	// hashLists is how many versions' chunk hashes are remembered. Kept copies are seldom read, and hashing one again costs only a pass over it.
+	// hashLists is how many versions' chunk hashes are remembered. Kept copies are seldom read, and
+	// hashing one again costs only a pass over it.
 	hashLists = 64
 	// maxHashing is how many may be hashed for readers at once.
 	maxHashing = 2
@@ -41,10 +42,12 @@ type Shelf struct {
 	// hashers are slots for that, since any box may ask for a chunk of any copy.
 	hashers chan struct{}
 	losses  *lossLog
-	// rotted and sought have the versions whose copies were found bad, and those that a reader came here for.
+	// rotted and sought have the versions whose copies were found bad, and those that a reader came
+	// here for.
 	rotted, sought chan object.Version
 
-	// leftovers has the bytes reserved for each incoming file that could not be removed, by its path.
+	// leftovers has the bytes reserved for each incoming file that could not be removed, by its
+	// path.
 	leftovers sync.Map
 	// changing is taken while a file is renamed or removed, and the index changed to match.
 	changing turn
@@ -52,7 +55,8 @@ type Shelf struct {
 	mu          sync.Mutex // never held across I/O
 	copies      map[object.UploadID]*keptCopy
 	generations uint32
-	// trash has the oldest first. A change takes the files' lock too, so either lock lets it be read.
+	// trash has the oldest first. A change takes the files' lock too, so either lock lets it be
+	// read.
 	trash []trashFile
 	// unsynced are the paths of their latest notes.
 	unsynced []string
@@ -65,15 +69,18 @@ type Shelf struct {
 // A keptCopy's fields are guarded by Shelf.mu.
 type keptCopy struct {
 	size int64
-	// place is the version's in the history that it was kept for. The file's name has it, unless it is zero.
+	// place is the version's in the history that it was kept for. The file's name has it, unless it
+	// is zero.
 	place ledger.Place
 	// orphaned is since when the ledger has had neither its record, nor proof that it may go.
 	orphaned time.Time
 	// version is zero from the start until a sweep of the catalogue has met the record.
 	version object.Version
-	// made is when it was written, if that was since the start. seen is when its record was last known to be there.
+	// made is when it was written, if that was since the start. seen is when its record was last
+	// known to be there.
 	made, seen time.Time
-	// bad is set while the file is corrupt or unreadable, and steppedBack while the box is about to let it go. It then doesn't count.
+	// bad is set while the file is corrupt or unreadable, and steppedBack while the box is about to
+	// let it go. It then doesn't count.
 	bad, steppedBack bool
 	// moving counts the renames and removals of its file that are under way. generation changes
 	// as each ends, and tells this copy from any other of the upload.
@@ -83,7 +90,8 @@ type keptCopy struct {
 	tried time.Time
 }
 
-// OpenShelf finds the kept copies on a disk, and charges them to the budget. On a disk that fails, it finds none.
+// OpenShelf finds the kept copies on a disk, and charges them to the budget. On a disk that fails,
+// it finds none.
 func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	const queued = 256 // what overflows is found again, by a sweep or by the next reader
 	s := &Shelf{
@@ -99,7 +107,8 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 	}
 	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
 	names, _ := store.ListAtStart(s.disk, keptDir)
-	// The last process may have died between a rename and its sync, and this one will vouch for the file.
+	// The last process may have died between a rename and its sync, and this one will vouch for the
+	// file.
 	unsynced := len(names) > 0 && s.disk.SyncDir(keptDir) != nil
 	for _, name := range names {
 		upload, c, ok := parseKeptName(name)
@@ -189,7 +198,8 @@ func (s *Shelf) Has(rec object.Record) bool {
 	return found && !c.bad
 }
 
-// Seek is Has for a reader whom the floor has failed. The trusted holder then looks into that floor.
+// Seek is Has for a reader whom the floor has failed. The trusted holder then looks into that
+// floor.
 func (s *Shelf) Seek(rec object.Record) bool {
 	has := s.Has(rec)
 	if has {
@@ -281,8 +291,8 @@ func (s *Shelf) remove(upload object.UploadID) (freed int64) {
 	return s.removeLocked(upload)
 }
 
-// removeUnlessRenewed is remove for a copy that was made at a given time, and reports whether there is now none.
-// It gives up if other removals have kept it waiting until its proof has lapsed.
+// removeUnlessRenewed is remove for a copy that was made at a given time, and reports whether there
+// is now none. It gives up if other removals have kept it waiting until its proof has lapsed.
 func (s *Shelf) removeUnlessRenewed(upload object.UploadID, made time.Time) (isGone, hasLapsed bool) {
 	proved := time.Now()
 	defer s.lockFiles()()
@@ -327,7 +337,8 @@ func (s *Shelf) forget(upload object.UploadID) {
 	delete(s.copies, upload)
 }
 
-// stepBack stops a copy from counting, until stepForward is called. That is nil if there is no copy, or it has stepped back already.
+// stepBack stops a copy from counting, until stepForward is called. That is nil if there is no
+// copy, or it has stepped back already.
 func (s *Shelf) stepBack(upload object.UploadID) (made time.Time, stepForward func()) {
 	s.edit(upload, func(c *keptCopy) {
 		if c.steppedBack {

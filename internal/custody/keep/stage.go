@@ -13,7 +13,8 @@ import (
 
 var errNoRoom = errors.New("there is no room for a kept copy")
 
-// A stage is a copy on its way in. One goroutine at a time writes it, finishes it and installs it, and in any case discards it.
+// A stage is a copy on its way in. One goroutine at a time writes it, finishes it and installs it,
+// and in any case discards it.
 type stage struct {
 	shelf *Shelf
 	path  string // is empty once the file has its place
@@ -21,7 +22,8 @@ type stage struct {
 	// unwritten is the part of what is reserved that the budget has been told is still to come.
 	reserved, unwritten, size int64
 	root                      object.Hash // is set by finish
-	// err is the first failure, which is the disk's or the budget's, and never that of whoever brings the bytes.
+	// err is the first failure, which is the disk's or the budget's, and never that of whoever
+	// brings the bytes.
 	err error
 }
 
@@ -122,7 +124,8 @@ func (s *Shelf) moveTo(to string, rename renamer) error {
 	return err
 }
 
-// enter makes a synced file, for which so many kept bytes are charged already, a version's copy. That doesn't count until its name is synced.
+// enter makes a synced file, for which so many kept bytes are charged already, a version's copy.
+// That doesn't count until its name is synced.
 func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rename renamer) (isMoved bool, _ error) {
 	c, err := s.moveIn(rec, place, charged, rename)
 	if err != nil {
@@ -164,7 +167,8 @@ func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, ren
 	return c, nil
 }
 
-// discard gives back whatever the stage still has. A file that the disk won't remove stays charged until it does.
+// discard gives back whatever the stage still has. A file that the disk won't remove stays charged
+// until it does.
 func (st *stage) discard() {
 	defer st.shelf.budget.MarkPending(-st.reserved)
 	st.expect(-st.unwritten)

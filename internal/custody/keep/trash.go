@@ -18,8 +18,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A rule may erase what its operator meant to keep: after a restore from images of disks, nothing shows that the rule had been lifted.
-// So those bytes stay in the trash, under released/, each file with a note of what it was. They are served to nobody.
+// A rule may erase what its operator meant to keep: after a restore from images of disks, nothing
+// shows that the rule had been lifted. So those bytes stay in the trash, under released/, each file
+// with a note of what it was. They are served to nobody.
 
 const (
 	trashDir   = "released"
@@ -89,7 +90,8 @@ func (s *Shelf) addTrash(h trashFile, c condition) {
 
 func (s *Shelf) hasTrash(upload object.UploadID) bool { return s.conditionOf(upload) != notInTrash }
 
-// moveCopyToTrash moves a kept copy under released/, if there is one. was has only its Upload, if the record is not known.
+// moveCopyToTrash moves a kept copy under released/, if there is one. was has only its Upload, if
+// the record is not known.
 func (s *Shelf) moveCopyToTrash(was object.Record, nowMs int64) {
 	defer s.lockFiles()()
 	defer s.beginMove(was.Upload)()
@@ -106,7 +108,8 @@ func (s *Shelf) moveCopyToTrash(was object.Record, nowMs int64) {
 	}
 }
 
-// trashFloorCopy is moveCopyToTrash for a version of which the box has a floor copy. If that has several files, any may be the good one.
+// trashFloorCopy is moveCopyToTrash for a version of which the box has a floor copy. If that has
+// several files, any may be the good one.
 func (s *Shelf) trashFloorCopy(floor *store.Floor, was object.Record, nowMs int64) error {
 	for {
 		_, hasFile := floor.Label(was.Upload)
@@ -137,8 +140,8 @@ func (s *Shelf) trashFloorFile(floor *store.Floor, was object.Record, nowMs int6
 	return s.moveToTrash(h, noteOf(was), sound, func(to string) error { return floor.MoveOut(was.Upload, to) })
 }
 
-// moveToTrash needs the files locked. It charges for the file, and syncs nothing, since a rule may erase a thousand versions a second.
-// atBest is what is known of its bytes.
+// moveToTrash needs the files locked. It charges for the file, and syncs nothing, since a rule may
+// erase a thousand versions a second. atBest is what is known of its bytes.
 func (s *Shelf) moveToTrash(h trashFile, note []byte, atBest condition, rename renamer) error {
 	for s.hasTrashName(h) { // a box may have had both a floor copy and a kept one, and either may be the good one
 		h.sinceMs++
@@ -168,7 +171,8 @@ func (s *Shelf) hasTrashName(h trashFile) bool {
 	return slices.ContainsFunc(s.findings[h.upload], h.isSubjectOf)
 }
 
-// isByRule reports whether a note is of a version that a rule is known to have erased. Only those have a date.
+// isByRule reports whether a note is of a version that a rule is known to have erased. Only those
+// have a date.
 func isByRule(note []byte) bool { return bytes.Contains(note, []byte("\npublished: ")) }
 
 // noteOf has whatever is known of a version, and is empty if its name is not.

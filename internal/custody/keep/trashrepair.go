@@ -15,7 +15,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// What a rule erased should be in the trash in two sites. A trusted holder makes sure of that soon after it trashes a file, and of all its files after each sweep.
+// What a rule erased should be in the trash in two sites. A trusted holder makes sure of that soon
+// after it trashes a file, and of all its files after each sweep.
 
 const (
 	// trashRepairInterval gives the other trusted holders time to hear of an erasure.
@@ -45,7 +46,8 @@ func (k *TrustedHolder) spreadTrashToTwoSites(ctx context.Context) {
 	}
 }
 
-// repairTrash offers those of some files that only one site has to the trusted holders of others, and any to a trusted holder whose own is not sound.
+// repairTrash offers those of some files that only one site has to the trusted holders of others,
+// and any to a trusted holder whose own is not sound.
 func (k *TrustedHolder) repairTrash(ctx context.Context, files []trashFile) {
 	var failed atomic.Int64
 	var offers errgroup.Group

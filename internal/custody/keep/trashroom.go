@@ -13,7 +13,8 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// arrivals counts the bytes of the recorded versions' copies that the trash rule has yet to hear of.
+// arrivals counts the bytes of the recorded versions' copies that the trash rule has yet to hear
+// of.
 type arrivals struct {
 	bytes atomic.Int64
 	wake  chan struct{}

@@ -155,7 +155,8 @@ func TestOneErasedFileThatIsLargerThanTheTrashsShareTakesNoOlderFileWithIt(t *te
 	})
 }
 
-// fillWithUpload has a box seal an upload that leaves it so many bytes, and that is never committed.
+// fillWithUpload has a box seal an upload that leaves it so many bytes, and that is never
+// committed.
 func fillWithUpload(t *testing.T, box *custodytest.Box, leftBytes int64) {
 	usage := box.Floor.Usage()
 	body := make([]byte, usage.Limit-usage.Floor-usage.Kept-leftBytes)

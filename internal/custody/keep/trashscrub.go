@@ -14,7 +14,8 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A condition is how good a trash file is. Only a sound one counts as one of the two, and a trusted holder that has one replaces the others.
+// A condition is how good a trash file is. Only a sound one counts as one of the two, and a trusted
+// holder that has one replaces the others.
 type condition uint8
 
 const (
@@ -40,7 +41,8 @@ func conditionBy(note []byte) condition {
 	return unexplained
 }
 
-// compareRoot reports whether a note gives a root, as an earlier build's doesn't, and whether that is this one.
+// compareRoot reports whether a note gives a root, as an earlier build's doesn't, and whether that
+// is this one.
 func compareRoot(note []byte, root object.Hash) (isGiven, isSame bool) {
 	return bytes.Contains(note, []byte("\nroot: ")), bytes.Contains(note, fmt.Appendf(nil, "\nroot: %x\n", root[:]))
 }
@@ -98,8 +100,8 @@ func (k *TrustedHolder) scrubTrash(ctx context.Context) {
 	}
 }
 
-// verifyTrash reads a file and its note again, and lets the other trusted holders know if it no longer counts.
-// It fails if the disk leaves that unknown.
+// verifyTrash reads a file and its note again, and lets the other trusted holders know if it no
+// longer counts. It fails if the disk leaves that unknown.
 func (k *TrustedHolder) verifyTrash(h trashFile) error {
 	note := k.shelf.readNote(h)
 	store.Uncache(k.shelf.disk, h.path())

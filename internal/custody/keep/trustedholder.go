@@ -1,7 +1,9 @@
-// Package keep has the trusted boxes keep two copies of each version, in two sites, where no thief can reach them.
+// Package keep has the trusted boxes keep two copies of each version, in two sites, where no thief
+// can reach them.
 //
-// A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, goes only on proof, and is read
-// only when the floor fails. The ledger records none of this. Trusted holders ask each other what they have.
+// A floor copy on a trusted box counts. Any other is a kept copy: it lies outside floor/, goes only
+// on proof, and is read only when the floor fails. The ledger records none of this. Trusted holders
+// ask each other what they have.
 package keep
 
 import (
@@ -75,7 +77,8 @@ type TrustedHolder struct {
 	shelf   *Shelf
 	self    roster.Member
 	members atomic.Pointer[membership]
-	// needsSweep is set when anything may have changed, and catalogues counts the snapshots that have replaced the catalogue.
+	// needsSweep is set when anything may have changed, and catalogues counts the snapshots that
+	// have replaced the catalogue.
 	needsSweep atomic.Bool
 	catalogues atomic.Int64
 	fetching   chan struct{} // slots for copies that nobody is waiting for
@@ -100,7 +103,8 @@ type TrustedHolder struct {
 	trashRule custody.TrashRule
 }
 
-// New makes a Trusted holder. Call it before the network and the ledger run, and before repair.New, so that it hears first of an erasure.
+// New makes a Trusted holder. Call it before the network and the ledger run, and before repair.New,
+// so that it hears first of an erasure.
 func New(cfg Config) *TrustedHolder {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -165,7 +169,8 @@ type membership struct {
 	demandRoom int64
 }
 
-// hasTrustedHoldersOf reports whether two rosters give each version the same trusted holders, with the same need of them.
+// hasTrustedHoldersOf reports whether two rosters give each version the same trusted holders, with
+// the same need of them.
 func (m *membership) hasTrustedHoldersOf(other *membership) bool {
 	isSame := func(a, b roster.Member) bool {
 		return a.Box == b.Box && a.Site == b.Site && a.Draining == b.Draining && a.Metered == b.Metered && a.DiskBytes == b.DiskBytes
@@ -193,15 +198,18 @@ func (k *TrustedHolder) membership() *membership {
 	return known
 }
 
-// isNeeded reports whether the network has any box that might be stolen. If not, no copy is made, and nothing is sent.
+// isNeeded reports whether the network has any box that might be stolen. If not, no copy is made,
+// and nothing is sent.
 func (k *TrustedHolder) isNeeded() bool { return k.shelf != nil && k.membership().hasOrdinary() }
 
-// isActive reports whether there may be work. With no leader in reach this box is probably cut off, and would find everything short.
+// isActive reports whether there may be work. With no leader in reach this box is probably cut off,
+// and would find everything short.
 func (k *TrustedHolder) isActive() bool {
 	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.trashSize() > 0) && k.cfg.Ledger.HasLeader()
 }
 
-// awaitActive waits for the next tick at which the trusted holder is active, and reports whether ctx is still alive.
+// awaitActive waits for the next tick at which the trusted holder is active, and reports whether
+// ctx is still alive.
 func (k *TrustedHolder) awaitActive(ctx context.Context) bool {
 	for sleep.Tick(ctx, tick) {
 		if k.isActive() {
@@ -268,12 +276,15 @@ type Status struct {
 	// Copies is how many kept copies the box has, and Trash how many files under released/.
 	Copies, Trash int
 	TrashBytes    int64
-	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of those have none.
-	// Each trusted holder counts its own share of the catalogue, so the network's figure is their sum.
+	// Unkept is how many versions lack copies on trusted boxes in two sites, and Bare how many of
+	// those have none. Each trusted holder counts its own share of the catalogue, so the network's
+	// figure is their sum.
 	Unkept, Bare int
-	// RoomBytes is how much more it could keep, of the CapacityBytes that floor and kept copies may have.
+	// RoomBytes is how much more it could keep, of the CapacityBytes that floor and kept copies may
+	// have.
 	RoomBytes, CapacityBytes int64
-	// Distrusted are the boxes that have claimed a floor copy, and could not show it to some trusted holder.
+	// Distrusted are the boxes that have claimed a floor copy, and could not show it to some
+	// trusted holder.
 	Distrusted []roster.Box
 	// Rebuilt counts the floors that this box has made again, since its start.
 	Rebuilt int64

@@ -29,7 +29,8 @@ type erasures struct {
 	kept []erasure
 	// onFloor has the floor copies here that are to be trashed.
 	onFloor map[object.UploadID]object.Record
-	// recent has the latest, for a copy that was still on its way in or whose trusted holder missed the entry. Only those that are to be trashed have a note.
+	// recent has the latest, for a copy that was still on its way in or whose trusted holder missed
+	// the entry. Only those that are to be trashed have a note.
 	recent *lru.Cache[object.UploadID, []byte]
 }
 
@@ -65,7 +66,8 @@ func (k *TrustedHolder) noteErasure(c ledger.Change) {
 	}
 }
 
-// eraseLate sees to a copy whose record went before it was on the shelf. It is trashed, unless it is known that no rule erased it.
+// eraseLate sees to a copy whose record went before it was on the shelf. It is trashed, unless it
+// is known that no rule erased it.
 func (k *TrustedHolder) eraseLate(rec object.Record) {
 	note, isKnown := k.erasures.recent.Peek(rec.Upload)
 	isInTrash := note != nil
@@ -92,7 +94,8 @@ func (k *TrustedHolder) canFetchAgain(rec object.Record) bool {
 // ledgerMs is the ledger's own time, which no one box's clock can move.
 func (k *TrustedHolder) ledgerMs() int64 { return k.cfg.Ledger.Age(object.Record{}).Milliseconds() }
 
-// collect deletes the copies that a publisher has erased, and trashes those that a rule has. If the disk won't, the next call tries again.
+// collect deletes the copies that a publisher has erased, and trashes those that a rule has. If the
+// disk won't, the next call tries again.
 func (k *TrustedHolder) collect() {
 	k.erasures.mu.Lock()
 	erased := k.erasures.kept
@@ -115,7 +118,8 @@ func (k *TrustedHolder) collect() {
 	k.erasures.kept = append(k.erasures.kept, left...)
 }
 
-// tidy frees what has been erased or been in the trash long enough, or is trash in room that demand copies should have.
+// tidy frees what has been erased or been in the trash long enough, or is trash in room that demand
+// copies should have.
 func (k *TrustedHolder) tidy(ctx context.Context) {
 	for sleep.Tick(ctx, tick) {
 		k.collect()
@@ -131,7 +135,8 @@ func (k *TrustedHolder) tidy(ctx context.Context) {
 	}
 }
 
-// scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no entry tells when other trusted holders make one a surplus.
+// scrub finds rot in the kept copies, which nobody reads. It also has each looked at, since no
+// entry tells when other trusted holders make one a surplus.
 func (k *TrustedHolder) scrub(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
 		for _, v := range k.shelf.versions() {

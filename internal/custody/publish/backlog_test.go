@@ -57,7 +57,8 @@ func behindThinLink(t *testing.T, test func(*testing.T, *thinPublisher)) {
 	})
 }
 
-// fates counts publishes. One that is neither saved in time, nor refused before it has used the link, is wasted.
+// fates counts publishes. One that is neither saved in time, nor refused before it has used the
+// link, is wasted.
 type fates struct{ saved, refused, wasted atomic.Int64 }
 
 func (f *fates) String() string {
@@ -214,7 +215,8 @@ func TestUploadsThatOnlyWaitForSyncsHoldNoOthersUp(t *testing.T) {
 	}
 }
 
-// overloadThroughGate sends 750 uploads in 30 s, of which the link has time for 60. As at a box, only so many are let in at once, and the rest wait.
+// overloadThroughGate sends 750 uploads in 30 s, of which the link has time for 60. As at a box,
+// only so many are let in at once, and the rest wait.
 func overloadThroughGate(t *testing.T, places int) (saved, late int64) {
 	const size = 80_000
 	const perSecond = 25
@@ -252,7 +254,8 @@ func TestAnOverloadedPublisherAnswersInTimeThoseWhoWaitAtItsGate(t *testing.T) {
 	}
 }
 
-// A longLink is a publisher's network, which is never full, and on which a call takes several round trips.
+// A longLink is a publisher's network, which is never full, and on which a call takes several round
+// trips.
 type longLink struct{ peer.Network }
 
 const longRoundTrip = 600 * time.Millisecond

@@ -16,20 +16,23 @@ import (
 )
 
 // One publish gives up after this many boxes have failed it. Boxes are asked in order of
-// their believed room, and a refusal for room or for a failing disk costs only a round trip, so those are allowed more.
+// their believed room, and a refusal for room or for a failing disk costs only a round trip, so
+// those are allowed more.
 const (
 	maxFullBoxes   = 96
 	maxFailedBoxes = 16
 )
 
-// The boxes being waited for are checked once in each of their step's grace. One that was suspect at silentChecks checks in a row
-// is silent. peer.WhileAlive pings it after 400 ms, so a paused box is found silent after about 600.
+// The boxes being waited for are checked once in each of their step's grace. One that was suspect
+// at silentChecks checks in a row is silent. peer.WhileAlive pings it after 400 ms, so a paused box
+// is found silent after about 600.
 const silentChecks = 2
 
 var errNotNeeded = errors.New("other boxes were quicker")
 
-// gather runs a step on boxes of custody's choosing until, with have, those on which it succeeded make a floor.
-// Beside a box that is silent or straggles it asks a stand-in, and takes whichever is first. The other is lost to this upload.
+// gather runs a step on boxes of custody's choosing until, with have, those on which it succeeded
+// make a floor. Beside a box that is silent or straggles it asks a stand-in, and takes whichever is
+// first. The other is lost to this upload.
 func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, step step) ([]roster.Member, error) {
 	type result struct {
 		roster.Member
@@ -104,7 +107,8 @@ func (u *upload) markLate(waiting map[roster.Member]*attempt, steps *race) (news
 	return news
 }
 
-// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless they are late.
+// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless
+// they are late.
 func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attempt, bytes int64) []roster.Member {
 	hoped := slices.Clone(have)
 	lateSites := map[roster.Site]bool{}

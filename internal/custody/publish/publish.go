@@ -39,7 +39,8 @@ type Config struct {
 	Ledger Ledger
 	// Orders may be nil.
 	Orders StandingOrders
-	// Distrusts, if set, says which boxes have claimed a copy that they could not show. Those are asked last.
+	// Distrusts, if set, says which boxes have claimed a copy that they could not show. Those are
+	// asked last.
 	Distrusts func(roster.Box) bool
 }
 
@@ -75,8 +76,9 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 	return p.PublishIf(ctx, in, func(object.Record) error { return nil })
 }
 
-// PublishIf is Publish, unless check refuses the saved draft. That has the boxes which took the bytes as its holders.
-// The record's may be others, since their copyset can change hands before the commit.
+// PublishIf is Publish, unless check refuses the saved draft. That has the boxes which took the
+// bytes as its holders. The record's may be others, since their copyset can change hands before the
+// commit.
 func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(draft object.Record) error) (object.Record, error) {
 	if in.Size > object.MaxBytes {
 		return object.Record{}, errTooLarge()
@@ -106,7 +108,8 @@ func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(dra
 		return object.Record{}, u.refuse(ctx, err)
 	}
 	u.draft.Copyset = p.cfg.Ledger.CopysetOn(u.draft.Holders) // so that the entry need not name them
-	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until the ticket ends.
+	// Having come this far, finish: a commit that is abandoned leaves three copies unresolved until
+	// the ticket ends.
 	commit, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	rec, err := p.cfg.Ledger.Commit(commit, u.draft, in.Condition, u.ticket)

@@ -17,10 +17,11 @@ import (
 )
 
 const (
-	// stageQuiet is how long a stage waits for its next piece before its publisher is asked whether there will be one.
+	// stageQuiet is how long a stage waits for its next piece before its publisher is asked whether
+	// there will be one.
 	stageQuiet = 2 * time.Second
-	// stageIdle is how long it waits for a publisher that can't be reached. Dropping one is always safe:
-	// its seal would fail, and nothing is committed without three seals.
+	// stageIdle is how long it waits for a publisher that can't be reached. Dropping one is always
+	// safe: its seal would fail, and nothing is committed without three seals.
 	stageIdle = 45 * time.Second
 	// maxStages bounds the open files that publishers can make a box hold.
 	maxStages = 2048
@@ -128,7 +129,8 @@ func (r *receiver) stage(ctx context.Context, from roster.Box, p piece) ([]byte,
 	return nil, err
 }
 
-// seal makes a floor copy only for this box's own history. No other's record would ever come here, so nothing would watch the copy.
+// seal makes a floor copy only for this box's own history. No other's record would ever come here,
+// so nothing would watch the copy.
 func (r *receiver) seal(ctx context.Context, upload object.UploadID, stage *store.Stage, s *seal) error {
 	if !r.history.Shares(ctx, s.Ticket.Place()) {
 		return object.Refuse(object.NotNow, "this box follows another ledger than the publisher's, or is too far behind to tell")

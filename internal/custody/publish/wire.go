@@ -33,7 +33,8 @@ type take struct {
 	Sum    object.ChunkHashes `cbor:"3,keyasint"` // of this chunk alone
 }
 
-// A relay is a KindRelay request, for bytes of an upload that is still staged. The reply is the bytes.
+// A relay is a KindRelay request, for bytes of an upload that is still staged. The reply is the
+// bytes.
 type relay struct {
 	Upload object.UploadID `cbor:"1,keyasint"`
 	Offset int64           `cbor:"2,keyasint,omitempty"`
@@ -53,13 +54,16 @@ type receipt struct {
 	// FloorBytes leaves out this upload, which the publisher adds when it sees the record.
 	FloorBytes int64 `cbor:"1,keyasint,omitempty"`
 	Full       bool  `cbor:"2,keyasint,omitempty"`
-	// Taken says that a take succeeded. If not, the stage is as it was, and needs the bytes themselves.
+	// Taken says that a take succeeded. If not, the stage is as it was, and needs the bytes
+	// themselves.
 	Taken bool `cbor:"3,keyasint,omitempty"`
-	// Fault says why a disk that is failing took nothing. Full is set too, for a publisher that knows no better.
+	// Fault says why a disk that is failing took nothing. Full is set too, for a publisher that
+	// knows no better.
 	Fault string `cbor:"4,keyasint,omitempty"`
 	// Took is how long the holder had the piece, which is no fault of the link's.
 	Took time.Duration `cbor:"5,keyasint,omitempty"`
-	// TrashInTheWay says that the box is Full only for the files that it holds since a rule erased them.
+	// TrashInTheWay says that the box is Full only for the files that it holds since a rule erased
+	// them.
 	TrashInTheWay bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -20,7 +20,8 @@ type Budget struct {
 
 	mu    sync.Mutex
 	usage Usage
-	// unwritten is the part of the floor's bytes that is still to come, and that the file system takes for free.
+	// unwritten is the part of the floor's bytes that is still to come, and that the file system
+	// takes for free.
 	unwritten int64
 	// presumed counts the floor files that are charged presumedBytes.
 	presumed int
@@ -56,8 +57,9 @@ func (b *Budget) Footprint(n int64) int64 {
 	return (n + b.blockBytes - 1) / b.blockBytes * b.blockBytes
 }
 
-// Fit keeps the limit to what the file system can provide, given that it has spare bytes beyond those that
-// others need. If that is negative, demand copies make way. It reports whether they could make enough.
+// Fit keeps the limit to what the file system can provide, given that it has spare bytes beyond
+// those that others need. If that is negative, demand copies make way. It reports whether they
+// could make enough.
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -73,9 +75,9 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 	return possible >= b.usage.Floor+b.usage.Kept
 }
 
-// OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it should
-// delete demand copies of at least needBytes, and call ReleaseDemand for them.
-// It is called with no lock held, perhaps from several goroutines at once.
+// OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it
+// should delete demand copies of at least needBytes, and call ReleaseDemand for them. It is called
+// with no lock held, perhaps from several goroutines at once.
 func (b *Budget) OnPressure(reclaim func(needBytes int64)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -107,7 +109,8 @@ func (b *Budget) ReserveFloor(n int64) error {
 	return nil
 }
 
-// reclaimLocked has demand copies make way in an overdrawn budget, and reports whether they did. It lets go of the lock meanwhile.
+// reclaimLocked has demand copies make way in an overdrawn budget, and reports whether they did. It
+// lets go of the lock meanwhile.
 func (b *Budget) reclaimLocked() bool {
 	for try := 0; try < reclaimTries && b.freeLocked() < 0; try++ {
 		reclaim := b.reclaim
@@ -119,8 +122,9 @@ func (b *Budget) reclaimLocked() bool {
 	return b.freeLocked() >= 0
 }
 
-// Unwritten adds to the reserved bytes that have yet to reach the disk or, if n is negative, takes from them.
-// Whoever writes at a client's or a link's pace must say so, or Fit would give the same room to another.
+// Unwritten adds to the reserved bytes that have yet to reach the disk or, if n is negative, takes
+// from them. Whoever writes at a client's or a link's pace must say so, or Fit would give the same
+// room to another.
 func (b *Budget) Unwritten(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -155,14 +159,16 @@ func (b *Budget) Free() int64 {
 	return max(0, b.freeLocked())
 }
 
-// Overdrawn reports whether more is reserved than the limit allows, as it is while demand copies make way.
+// Overdrawn reports whether more is reserved than the limit allows, as it is while demand copies
+// make way.
 func (b *Budget) Overdrawn() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.freeLocked() < 0
 }
 
-// Excess is how many bytes the floor has beyond what the operator allowed, as it may after that was lowered.
+// Excess is how many bytes the floor has beyond what the operator allowed, as it may after that was
+// lowered.
 func (b *Budget) Excess() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -189,10 +195,12 @@ func (b *Budget) addFloor(n int64) {
 	}
 }
 
-// presumedBytes is the charge for a file whose size can't be read. It is one more than any version's, so that it can be told from a size.
+// presumedBytes is the charge for a file whose size can't be read. It is one more than any
+// version's, so that it can be told from a size.
 func (b *Budget) presumedBytes() int64 { return b.Footprint(object.MaxBytes) + 1 }
 
-// IsExact is false while any file has that charge. The room may then be far more than it seems, so nothing of value should be deleted for it.
+// IsExact is false while any file has that charge. The room may then be far more than it seems, so
+// nothing of value should be deleted for it.
 func (b *Budget) IsExact() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

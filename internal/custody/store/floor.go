@@ -1,8 +1,8 @@
 // Package store is a box's disk: its floor copies, and the budget that all object bytes share.
 //
-// A floor copy is one plain file under floor/, and a sidecar in a log: its publisher's intent and its chunk hashes.
-// Bytes on their way in lie under staging/, and reach floor/ only whole, verified and synced.
-// The store decides nothing: package repair says what to keep.
+// A floor copy is one plain file under floor/, and a sidecar in a log: its publisher's intent and
+// its chunk hashes. Bytes on their way in lie under staging/, and reach floor/ only whole, verified
+// and synced. The store decides nothing: package repair says what to keep.
 package store
 
 import (
@@ -19,7 +19,8 @@ import (
 
 const (
 	floorDir = "floor"
-	// encodedDir has the floor copies of compressed variants, so that every file in floorDir is one that was published.
+	// encodedDir has the floor copies of compressed variants, so that every file in floorDir is one
+	// that was published.
 	encodedDir = "encoded"
 	stagingDir = "staging"
 )
@@ -37,9 +38,11 @@ type Floor struct {
 	disk   *Watchdog
 	budget *Budget
 	index  *index
-	// locks are for changes, and no read takes them. hashing merges the readers who all lack a copy's chunk hashes.
+	// locks are for changes, and no read takes them. hashing merges the readers who all lack a
+	// copy's chunk hashes.
 	locks, hashing uploadLocks
-	// hashed has the checkedHashes of uploads of several chunks, once they have been worked out or read from a sidecar.
+	// hashed has the checkedHashes of uploads of several chunks, once they have been worked out or
+	// read from a sidecar.
 	hashed      sync.Map
 	staged      atomic.Uint64 // numbers the files under staging/
 	generations atomic.Uint32
@@ -81,14 +84,16 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	return f, nil
 }
 
-// OnRot sets the hook that hears, once, of each copy found corrupt or unreadable, and why. It must not block.
+// OnRot sets the hook that hears, once, of each copy found corrupt or unreadable, and why. It must
+// not block.
 func (f *Floor) OnRot(hook func(object.Record, error)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.onRot = hook
 }
 
-// OnSeal sets the hook that hears of each file that a Seal or a Relabel has put in the floor, even if its folder could not be synced. It must not block.
+// OnSeal sets the hook that hears of each file that a Seal or a Relabel has put in the floor, even
+// if its folder could not be synced. It must not block.
 func (f *Floor) OnSeal(hook func(Label)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -104,7 +109,8 @@ func (f *Floor) Excess() int64 { return f.budget.Excess() }
 // Footprint is the budget's too.
 func (f *Floor) Footprint(bytes int64) int64 { return f.budget.Footprint(bytes) }
 
-// Has reports whether the box has a copy that is not known to be corrupt, unreadable or hung. It touches only memory.
+// Has reports whether the box has a copy that is not known to be corrupt, unreadable or hung. It
+// touches only memory.
 func (f *Floor) Has(rec object.Record) bool {
 	c := f.find(rec.Upload)
 	if !c.exists() || c.condemned() {
@@ -113,11 +119,13 @@ func (f *Floor) Has(rec object.Record) bool {
 	return !f.Stalled() || !f.disk.shuns(c.path())
 }
 
-// Corrupt reports whether the box has a copy whose bytes were found to be wrong, and not only unreadable.
+// Corrupt reports whether the box has a copy whose bytes were found to be wrong, and not only
+// unreadable.
 func (f *Floor) Corrupt(rec object.Record) bool { return f.find(rec.Upload).is(rotten) }
 
-// UnchargeIfMissing gives back the room of a copy whose file is not there just now, and reports whether it did.
-// The file may only be out of sight, so it is neither removed nor forgotten. It is charged again if it comes back.
+// UnchargeIfMissing gives back the room of a copy whose file is not there just now, and reports
+// whether it did. The file may only be out of sight, so it is neither removed nor forgotten. It is
+// charged again if it comes back.
 func (f *Floor) UnchargeIfMissing(rec object.Record) bool {
 	c := f.find(rec.Upload)
 	if c.charged() == 0 {
@@ -127,7 +135,8 @@ func (f *Floor) UnchargeIfMissing(rec object.Record) bool {
 	return errors.Is(err, fs.ErrNotExist) && f.recharge(c, c.charged(), 0)
 }
 
-// Weigh charges a file whose size could not be read at the start with that of its version. It touches only memory.
+// Weigh charges a file whose size could not be read at the start with that of its version. It
+// touches only memory.
 func (f *Floor) Weigh(rec object.Record) {
 	if c := f.find(rec.Upload); c.charged() == f.budget.presumedBytes() {
 		f.recharge(c, c.charged(), f.budget.Footprint(rec.Size))
@@ -148,7 +157,8 @@ func (f *Floor) Charge(upload object.UploadID) int64 { return f.find(upload).cha
 // Count is how many files there are.
 func (f *Floor) Count() int { return f.index.countFiles() }
 
-// All yields every file's label, in no order, and holds no lock meanwhile. It may miss those that come after it began.
+// All yields every file's label, in no order, and holds no lock meanwhile. It may miss those that
+// come after it began.
 func (f *Floor) All() iter.Seq[Label] {
 	return func(yield func(Label) bool) {
 		for e := range f.index.all() {
@@ -178,7 +188,8 @@ func (f *Floor) Remove(upload object.UploadID) error {
 	return err
 }
 
-// RemoveForGood is Remove for a file that no loss of power may bring back, since nothing might then show that it may go.
+// RemoveForGood is Remove for a file that no loss of power may bring back, since nothing might then
+// show that it may go.
 func (f *Floor) RemoveForGood(upload object.UploadID) error {
 	err := f.Remove(upload)
 	if err != nil {
@@ -190,7 +201,8 @@ func (f *Floor) RemoveForGood(upload object.UploadID) error {
 // RemoveOne deletes only the file that is in use.
 func (f *Floor) RemoveOne(upload object.UploadID) error { return f.giveUp(upload, f.unlink) }
 
-// giveUp takes an upload's file out of the floor, if dispose can do away with it. A twin takes its place, if there is one.
+// giveUp takes an upload's file out of the floor, if dispose can do away with it. A twin takes its
+// place, if there is one.
 func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()
 	bytes := f.Charge(upload)

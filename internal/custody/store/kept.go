@@ -6,8 +6,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks after. They may have
-// whatever the floor leaves, less a room that is set aside for demand copies.
+// A trusted box has a third kind of bytes in its budget: kept copies, which package keep looks
+// after. They may have whatever the floor leaves, less a room that is set aside for demand copies.
 
 // SetDemandRoom says how many bytes no kept copy may take.
 func (b *Budget) SetDemandRoom(bytes int64) {
@@ -16,7 +16,8 @@ func (b *Budget) SetDemandRoom(bytes int64) {
 	b.demandRoom = bytes
 }
 
-// KeptRoom is how many more bytes kept copies may take. It is negative if they have too many, as when the floor has grown.
+// KeptRoom is how many more bytes kept copies may take. It is negative if they have too many, as
+// when the floor has grown.
 func (b *Budget) KeptRoom() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -34,8 +35,8 @@ func (b *Budget) demandRoomLocked() int64 {
 	return b.demandRoom
 }
 
-// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once trash files have made way.
-// Until they have, it borrows from the room of demand copies.
+// ReserveKept takes n bytes for a kept copy, if they are within KeptRoom once trash files have made
+// way. Until they have, it borrows from the room of demand copies.
 func (b *Budget) ReserveKept(n int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -47,7 +48,8 @@ func (b *Budget) ReserveKept(n int64) bool {
 	return true
 }
 
-// AddKept charges for kept copies that were found on the disk or, if n is negative, gives their bytes back.
+// AddKept charges for kept copies that were found on the disk or, if n is negative, gives their
+// bytes back.
 func (b *Budget) AddKept(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -57,7 +59,8 @@ func (b *Budget) AddKept(n int64) {
 // TrashAdvice is the way out for an upload that needs the room of trash files.
 const TrashAdvice = "move files out of released/ in the data folder, or restart with a larger --disk-mb"
 
-// ErrTrashInTheWay refuses bytes that would fit but for trash files. An upload may yet fail, so none is deleted for it.
+// ErrTrashInTheWay refuses bytes that would fit but for trash files. An upload may yet fail, so
+// none is deleted for it.
 var ErrTrashInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule erased them: %s", TrashAdvice)
 
 // RefusedForTrashAt is when ErrTrashInTheWay was last given.
@@ -67,7 +70,8 @@ func (b *Budget) RefusedForTrashAt() time.Time {
 	return b.refusedForTrashAt
 }
 
-// MarkTrash says that n more of the kept bytes, or fewer if it is negative, are trash files: versions that a rule has erased.
+// MarkTrash says that n more of the kept bytes, or fewer if it is negative, are trash files:
+// versions that a rule has erased.
 func (b *Budget) MarkTrash(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -81,11 +85,13 @@ func (b *Budget) Trash() int64 {
 	return b.trash
 }
 
-// Uncache has the next read of a file go to the medium, so that hashing it shows whether that has decayed.
+// Uncache has the next read of a file go to the medium, so that hashing it shows whether that has
+// decayed.
 func Uncache(disk Disk, path string) { Watch(disk).uncache(path) }
 
-// TakeIn makes a synced file that lies elsewhere on the disk a floor copy, durably, if it has a version's bytes.
-// It only moves the file, and so needs no room: the caller gives back what the file was charged before.
+// TakeIn makes a synced file that lies elsewhere on the disk a floor copy, durably, if it has a
+// version's bytes. It only moves the file, and so needs no room: the caller gives back what the
+// file was charged before.
 func (f *Floor) TakeIn(path string, as Label, rec object.Record, intent []byte) error {
 	defer f.locks.lock(as.Upload)()
 	if !f.beginStage() {
@@ -101,7 +107,8 @@ func (f *Floor) TakeIn(path string, as Label, rec object.Record, intent []byte) 
 	return err
 }
 
-// MoveOut is RemoveOne, but leaves the file at another path, for which the caller answers from then on.
+// MoveOut is RemoveOne, but leaves the file at another path, for which the caller answers from then
+// on.
 func (f *Floor) MoveOut(upload object.UploadID, to string) error {
 	return f.giveUp(upload, func(c file) error {
 		err := f.disk.Rename(c.path(), to)

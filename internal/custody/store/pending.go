@@ -5,7 +5,8 @@ package store
 // nothing that can't be had again should be deleted on their account.
 
 // MarkPending says that n more of the reserved bytes, or fewer if it is negative, are pending.
-// Mark them before reserving them and unmark them after releasing them, so that they never seem settled.
+// Mark them before reserving them and unmark them after releasing them, so that they never seem
+// settled.
 func (b *Budget) MarkPending(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// frameMagic begins each frame, so that those after a damaged one can be found. A length and a checksum follow.
+	// frameMagic begins each frame, so that those after a damaged one can be found. A length and a
+	// checksum follow.
 	frameMagic       = "\xf1\x00\x72\x5c"
 	frameHeaderBytes = len(frameMagic) + 4 + crc32.Size
 )
 
-// A sidecar is what the disk knows of a copy besides its label and its bytes. Any part may be missing.
+// A sidecar is what the disk knows of a copy besides its label and its bytes. Any part may be
+// missing.
 type sidecar struct {
 	Upload object.UploadID `cbor:"1,keyasint"`
 	// Intent is the publisher's signed description. The store does not read it.
@@ -37,8 +39,8 @@ func frameBytes(header []byte) int64 {
 	return int64(frameHeaderBytes) + int64(binary.BigEndian.Uint32(header[len(frameMagic):]))
 }
 
-// checkFrame finds the frame at the start of data, and says whose it is. It is nil if it is torn or damaged.
-// It decodes nothing, since a start comes here for every copy.
+// checkFrame finds the frame at the start of data, and says whose it is. It is nil if it is torn or
+// damaged. It decodes nothing, since a start comes here for every copy.
 func checkFrame(data []byte) (frame []byte, upload object.UploadID) {
 	const uploadAt = frameHeaderBytes + 3 // after CBOR's heads of the map, of its first key, and of that one's value
 	const leastBytes = uploadAt + len(upload)
@@ -52,7 +54,8 @@ func checkFrame(data []byte) (frame []byte, upload object.UploadID) {
 	return frame, object.UploadID(frame[uploadAt:])
 }
 
-// Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its signature.
+// Intent returns the signed intent that came with an upload's file, or nil. Nothing has checked its
+// signature.
 func (f *Floor) Intent(upload object.UploadID) []byte { return f.sidecars.get(upload).Intent }
 
 // NoteName remembers what a file with no intent was published as.
@@ -73,7 +76,8 @@ func (f *Floor) amendSidecar(upload object.UploadID, amend func(*sidecar) bool) 
 	return nil
 }
 
-// keepHashes gives a verified copy the chunk hashes that it lacks: an earlier format kept none, and a sidecar may rot.
+// keepHashes gives a verified copy the chunk hashes that it lacks: an earlier format kept none, and
+// a sidecar may rot.
 func (f *Floor) keepHashes(rec object.Record, hashes object.ChunkHashes) {
 	if rec.Chunks() > 1 && !rec.Matches(f.sidecars.get(rec.Upload).Hashes) {
 		_ = f.amendSidecar(rec.Upload, func(s *sidecar) bool {

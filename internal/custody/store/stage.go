@@ -87,7 +87,8 @@ func (f *Floor) endStage() {
 	f.stages--
 }
 
-// Shut reports whether the floor has no copy and none on its way in. If so, it takes none until Reopen.
+// Shut reports whether the floor has no copy and none on its way in. If so, it takes none until
+// Reopen.
 func (f *Floor) Shut() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -134,7 +135,8 @@ func (s *Stage) ReadAt(p []byte, offset int64) (int, error) {
 	return s.out.ReadAt(p, offset)
 }
 
-// Attach has the publisher's signed intent saved with the copy. With none, a copy keeps that of the one that it replaces.
+// Attach has the publisher's signed intent saved with the copy. With none, a copy keeps that of the
+// one that it replaces.
 func (s *Stage) Attach(intent []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -142,8 +144,9 @@ func (s *Stage) Attach(intent []byte) {
 }
 
 // Seal makes the stage a floor copy, durably, if what is on the disk is exactly the bytes
-// with this size and root. It replaces any copy of the same upload. On an error the stage is discarded.
-// Seals that are under way together share the syncs of the folder and the sidecars, so seal many copies from many goroutines.
+// with this size and root. It replaces any copy of the same upload. On an error the stage is
+// discarded. Seals that are under way together share the syncs of the folder and the sidecars, so
+// seal many copies from many goroutines.
 func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -169,7 +172,8 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	return s.floor.writeFailed(s.installLocked(c, hashes, root))
 }
 
-// syncLocked makes the staged file and its sidecar durable. The two syncs overlap, so a file system can serve both with one commit.
+// syncLocked makes the staged file and its sidecar durable. The two syncs overlap, so a file system
+// can serve both with one commit.
 func (s *Stage) syncLocked(upload object.UploadID, hashes object.ChunkHashes) error {
 	side := s.floor.sidecars.get(upload)
 	if s.intent != nil {
@@ -221,7 +225,8 @@ func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Has
 // enter syncs the folder of a file that has been moved in and paid for, and makes it its upload's.
 func (f *Floor) enter(c file) error {
 	err := f.disk.SyncDir(c.dir())
-	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for nothing.
+	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for
+	// nothing.
 	c.mark(unreadable, err != nil)
 	f.budget.ReleaseFloor(f.swap(c.upload, c).charged())
 	f.mu.Lock()
@@ -231,7 +236,8 @@ func (f *Floor) enter(c file) error {
 	return err
 }
 
-// moveIn gives a file its place among the floor copies, and makes their folder again if that has been removed.
+// moveIn gives a file its place among the floor copies, and makes their folder again if that has
+// been removed.
 func (f *Floor) moveIn(from string, c file) error {
 	err := f.disk.Rename(from, c.path())
 	if errors.Is(err, fs.ErrNotExist) && f.disk.MakeDir(c.dir()) == nil {
@@ -273,7 +279,8 @@ func (f *Floor) unstage(path string, reserved int64) {
 	}
 }
 
-// Tidy tries again to remove the staged files that the disk would not, and frees the sidecars of copies that have gone.
+// Tidy tries again to remove the staged files that the disk would not, and frees the sidecars of
+// copies that have gone.
 func (f *Floor) Tidy() {
 	// A file that a loss of power brought back would otherwise have lost its sidecar.
 	syncRemovals := func() error { return errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir)) }
@@ -289,7 +296,8 @@ func (f *Floor) Tidy() {
 	}
 }
 
-// writeFailed notes an error, if there is one, and makes a full file system the refusal that a full budget is.
+// writeFailed notes an error, if there is one, and makes a full file system the refusal that a full
+// budget is.
 func (f *Floor) writeFailed(err error) error {
 	f.faults.note(err)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {

@@ -11,9 +11,11 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A file from before data format 4 has no intent. If the ledger has no record of it either, only its bytes can say what it is.
+// A file from before data format 4 has no intent. If the ledger has no record of it either, only
+// its bytes can say what it is.
 
-// Describe reads an upload's file, and gives it a record with what it has now, and with its name if that is known.
+// Describe reads an upload's file, and gives it a record with what it has now, and with its name if
+// that is known.
 func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
 	c := f.find(upload)
 	if !c.exists() {
@@ -37,13 +39,15 @@ func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
 	return rec, nil
 }
 
-// Forget gives up an upload whose file is not there. It removes nothing, so a file that was only out of sight is found at the next start.
+// Forget gives up an upload whose file is not there. It removes nothing, so a file that was only
+// out of sight is found at the next start.
 func (f *Floor) Forget(upload object.UploadID) {
 	defer f.locks.lock(upload)()
 	f.forget(upload)
 }
 
-// Relabel makes an upload's file that of another upload, durably, if it has that one's bytes. It replaces any copy of that.
+// Relabel makes an upload's file that of another upload, durably, if it has that one's bytes. It
+// replaces any copy of that.
 func (f *Floor) Relabel(upload object.UploadID, as Label, rec object.Record) error {
 	defer f.locks.lock(upload)()
 	if upload != as.Upload {
@@ -61,7 +65,8 @@ func (f *Floor) Relabel(upload object.UploadID, as Label, rec object.Record) err
 	return err
 }
 
-// moveInVerified makes a file an upload's copy, if it has the version's bytes. It needs that upload's lock.
+// moveInVerified makes a file an upload's copy, if it has the version's bytes. It needs that
+// upload's lock.
 func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMoved bool, _ error) {
 	stamp, hashes, err := f.hashAt(path, rec)
 	if err != nil {
@@ -84,11 +89,12 @@ func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMove
 	return true, err
 }
 
-// nameSuffix ends the name of the small file in which data format 3 noted "VERSION NAME" of the one beside it.
+// nameSuffix ends the name of the small file in which data format 3 noted "VERSION NAME" of the one
+// beside it.
 const nameSuffix = ".name"
 
-// takeInFormerFolders moves into the floor the files that data format 3 kept apart for want of proof.
-// Their new labels have no history span, so that no position in the ledger can pass for one.
+// takeInFormerFolders moves into the floor the files that data format 3 kept apart for want of
+// proof. Their new labels have no history span, so that no position in the ledger can pass for one.
 func (f *Floor) takeInFormerFolders() (err error) {
 	for i, dir := range []string{"set-aside", "in-doubt"} {
 		names, unlisted := f.disk.List(dir)
@@ -102,7 +108,8 @@ func (f *Floor) takeInFormerFolders() (err error) {
 	return err
 }
 
-// takeIn empties one such folder, and removes it. until keeps its files' labels apart from the other's.
+// takeIn empties one such folder, and removes it. until keeps its files' labels apart from the
+// other's.
 func (f *Floor) takeIn(dir string, names []string, until uint64) error {
 	if err := f.keepFormerNames(dir, names); err != nil {
 		return err

@@ -144,7 +144,8 @@ func TestAnOverloadRefusesRetriesFirstAndTellsThemToWait(t *testing.T) {
 		b.clients.Go(func() { b.send(again, 500, 5) })
 		b.send(first, 500, 5)
 		b.clients.Wait()
-		if again.saved > first.saved/10 || again.toldLater < again.refused || first.toldLater > 0 {
+		areRetriesShed := again.refused > 0 && again.saved < first.saved/10
+		if !areRetriesShed || again.toldLater < again.refused || first.toldLater > 0 {
 			t.Errorf("first tries: %v; retries: %v, and %d were told to wait", first, again, again.toldLater)
 		}
 	})

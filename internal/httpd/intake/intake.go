@@ -1,12 +1,13 @@
-// Package intake is the one gate that an upload passes before its body is read. A write with no body, such as a deletion,
-// is an upload of no bytes: it too outlives its client, and holds its connection while it waits.
+// Package intake is the one gate that an upload passes before its body is read. A write with no
+// body, such as a deletion, is an upload of no bytes: it too outlives its client, and holds its
+// connection while it waits.
 //
-// The ledger judges a write at its commit, and the client chooses when that is. Until then the upload holds a connection that
-// is never evicted, memory here, and its declared length on three disks. So each of those is shared out by token, and a bucket's
-// open uploads must fit its quota (rules.go).
-// Whoever is over waits with the body in its socket (queues.go, wait.go), or gets 503 if the line
-// is full or overloaded (line.go).
-// An upload that has been let in must keep moving, and ends with its token (pass.go).
+// The ledger judges a write at its commit, and the client chooses when that is. Until then the
+// upload holds a connection that is never evicted, memory here, and its declared length on three
+// disks. So each of those is shared out by token, and a bucket's open uploads must fit its quota
+// (rules.go). Whoever is over waits with the body in its socket (queues.go, wait.go), or gets 503
+// if the line is full or overloaded (line.go). An upload that has been let in must keep moving, and
+// ends with its token (pass.go).
 package intake
 
 import (
@@ -32,12 +33,13 @@ const (
 	// Open uploads may take three quarters of their port, and declare a quarter of a disk.
 	portQuarters = 3
 	diskQuarters = 1
-	// These are roughly what a port reckons for a request, for TLS under it, and for a header beside its text.
+	// These are roughly what a port reckons for a request, for TLS under it, and for a header
+	// beside its text.
 	requestBytes = 48 << 10
 	tlsBytes     = 8 << 10
 	headerBytes  = 128
-	// spareBytes of that are for work that an upload does only once it has been let in, and then its claim covers it.
-	// One that waits has been measured at 20 KB.
+	// spareBytes of that are for work that an upload does only once it has been let in, and then
+	// its claim covers it. One that waits has been measured at 20 KB.
 	spareBytes = 24 << 10
 )
 
@@ -88,7 +90,8 @@ type Upload struct {
 	DecodedBytes int64
 }
 
-// Admit returns when an upload's body may be read. From when it has a place in line, its connection is not evicted.
+// Admit returns when an upload's body may be read. From when it has a place in line, its connection
+// is not evicted.
 func (d *Door) Admit(w http.ResponseWriter, r *http.Request, u Upload) (*Pass, error) {
 	client := api.ClientOf(r.Context())
 	if d == nil {

@@ -51,7 +51,8 @@ func (l *line) capacity() int {
 	return int(max(leastWaiters, slow, l.perSecond*briskWait.Seconds()))
 }
 
-// queueLimit shares the capacity out, so that a flood of one bucket leaves room for another's uploads.
+// queueLimit shares the capacity out, so that a flood of one bucket leaves room for another's
+// uploads.
 func (l *line) queueLimit(isNewQueue bool) int {
 	if isNewQueue {
 		return l.capacity() / (l.queues + 1)

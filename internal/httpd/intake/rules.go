@@ -8,14 +8,17 @@ import (
 const (
 	// smallBytes of a body are gathered in memory before any disk is asked for room.
 	smallBytes = 1 << 20
-	// An upload that is being read takes baseBytes, and its body bodyCopies times: once here, and once on the way to each holder.
-	// A longer one is sent on as it comes, so that stops at mostBufferedBytes.
+	// An upload that is being read takes baseBytes, and its body bodyCopies times: once here, and
+	// once on the way to each holder. A longer one is sent on as it comes, so that stops at
+	// mostBufferedBytes.
 	baseBytes         = 256 << 10
 	bodyCopies        = 4
 	mostBufferedBytes = 2 << 20
-	// savedBytes is what an upload still takes once its holders have the body, beside the one copy that a text keeps here.
+	// savedBytes is what an upload still takes once its holders have the body, beside the one copy
+	// that a text keeps here.
 	savedBytes = 32 << 10
-	// memoryBytes is for all the uploads that are being read: one token's share is 32 large ones, or 280 small.
+	// memoryBytes is for all the uploads that are being read: one token's share is 32 large ones,
+	// or 280 small.
 	memoryBytes = 96 << 20
 	// shareToRest is how much of anything a token may hold, for each part that it leaves. One
 	// token gets three quarters, and however many there are, something is left for the next.
@@ -70,8 +73,9 @@ type uploadNeed struct {
 
 func (c *uploadNeed) isShort() bool { return c.memoryBytes < memoryFor(-1) }
 
-// memoryShare is whose share of memory a claim comes from. A token's short uploads have one of their
-// own, or a playlist would wait for as long as the token's long uploads took over their slow links.
+// memoryShare is whose share of memory a claim comes from. A token's short uploads have one of
+// their own, or a playlist would wait for as long as the token's long uploads took over their slow
+// links.
 func (c *uploadNeed) memoryShare() string {
 	if c.isShort() {
 		return c.token + " short"
@@ -145,7 +149,8 @@ func (b *books) shrink(c *uploadNeed, toBytes int64) {
 	b.advance()
 }
 
-// grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads still fit the quota.
+// grow gives disk to an upload of unknown length, and reports whether its bucket's open uploads
+// still fit the quota.
 func (b *books) grow(c *uploadNeed, toBytes int64) bool {
 	b.addDisk(c, toBytes-c.diskBytes)
 	c.diskBytes = toBytes
