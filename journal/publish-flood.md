@@ -27,6 +27,15 @@ Five real boxes and the client shared three cores of a machine with a load of 20
 The first guess was that the gate would be enough. In simulation it was. On real boxes its line stayed short, and a second one grew in the port, where writes were never turned away.
 In two more runs of the gate alone, nothing was acknowledged in time for 15 s. In the one that was timed, the client had itself stalled.
 
+The independent check's own measure sends the flood to two other buckets, over connections that it keeps. It asks for six cores, and had five crowded ones, of which the box had two. One run each:
+
+| more a second | committed a second | usual publishes saved in each 5 s of the flood, and the next two, of 1,500 | hits' worst p99 in 5 s | peak memory |
+| --: | --: | --- | --: | --: |
+| 2,400 | 507 to 1,116 | 709, 585, 190; 1,497, 1,500 | 0.3 s | 283 MB |
+| 6,000 | 397 to 506 | 166, 108, 131; 1,470, 1,500 | 3.7 s | 361 MB |
+
+So the box recovers, but the usual bucket got less than the third that the gate gives it. The likely cause, which was not traced, is that its slower answers made it open new connections, which the port turned away.
+
 ## Options that were set aside
 
 - **A fixed cap of 512,** which the independent check tried, recovered within 5 s. It would refuse wide imports that are taken today.
