@@ -29,12 +29,15 @@ In two more runs of the gate alone, nothing was acknowledged in time for 15 s. I
 
 The independent check's own measure sends the flood to two other buckets, over connections that it keeps. It asks for six cores, and had five crowded ones, of which the box had two. One run each:
 
-| more a second | committed a second | usual publishes saved in each 5 s of the flood, and the next two, of 1,500 | hits' worst p99 in 5 s | peak memory |
-| --: | --: | --- | --: | --: |
-| 2,400 | 507 to 1,116 | 709, 585, 190; 1,497, 1,500 | 0.3 s | 283 MB |
-| 6,000 | 397 to 506 | 166, 108, 131; 1,470, 1,500 | 3.7 s | 361 MB |
+| queues | more a second | committed a second | usual publishes saved in each 5 s of the flood, and the next two, of 1,500 | hits' worst p99 in 5 s | peak memory |
+| --- | --: | --: | --- | --: | --: |
+| hashed | 2,400 | 507 to 1,116 | 709, 585, 190; 1,497, 1,500 | 0.3 s | 283 MB |
+| hashed | 6,000 | 397 to 506 | 166, 108, 131; 1,470, 1,500 | 3.7 s | 361 MB |
+| by bucket | 2,400 | 432 to 792 | 1,463, 737, 694; 1,489, 1,500 | 1.6 s | 396 MB |
+| by bucket | 6,000 | 150 to 405 | 638, 214, 220; 1,204, 1,500 | 9.9 s, and 13 timed out | 302 MB |
 
-So the box recovers, but the usual bucket got less than the third that the gate gives it. The likely cause, which was not traced, is that its slower answers made it open new connections, which the port turned away.
+Buckets were first hashed into 64 queues. The port was blamed for the usual bucket's poor share, but its name and one of the flood's had the same hash. Now 64 buckets have their own, and the rest share one.
+The machine was more crowded in the last two runs, and in the last the box got only one core. They need repeating on a quiet one.
 
 ## Options that were set aside
 

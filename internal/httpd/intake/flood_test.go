@@ -126,7 +126,7 @@ func TestAFloodOfPublishesIsRefusedInPartAndTheBoxIsPromptSoonAfter(t *testing.T
 func TestAFloodOfOneBucketRefusesNoneOfAnothersUploads(t *testing.T) {
 	atBusyBox(t, 400, func(t *testing.T, b *busyBox) {
 		live := crowdOf("live", 1000)
-		b.clients.Go(func() { b.send(crowdOf("import", 1000), 1000, 15) })
+		b.clients.Go(func() { b.send(crowdOf("flood0", 1000), 1000, 15) })
 		b.send(live, 100, 15)
 		b.clients.Wait()
 		if live.saved < live.sent {

@@ -9,8 +9,8 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// A client has stepTime for each stepBytes of its body, not counting the time for which the box doesn't read.
-// That is 35 kbit/s, which a rider's worst link has, and a minute outlasts a tunnel.
+// A client has stepTime for each stepBytes of its body, not counting the time for which the box
+// doesn't read. That is 35 kbit/s, which a rider's worst link has, and a minute outlasts a tunnel.
 const (
 	stepTime  = time.Minute
 	stepBytes = 256 << 10
@@ -45,8 +45,9 @@ func (p *Pass) Body(from io.Reader) io.Reader {
 	return body{pass: p, from: from}
 }
 
-// Shrink gives back the memory for sending the body on. It is for an upload that is saved, and must now wait for
-// other writes of its name. Otherwise one long line would keep its token's other names at the gate.
+// Shrink gives back the memory for sending the body on. It is for an upload that is saved, and must
+// now wait for other writes of its name. Otherwise one long line would keep its token's other names
+// at the gate.
 func (p *Pass) Shrink() {
 	if p == nil {
 		return

@@ -2,30 +2,39 @@ package intake
 
 import (
 	"container/list"
-	"hash/crc32"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// bucketQueues is how many queues a token's buckets are hashed into, so that there are few to
-// look at however many buckets it names.
+// bucketQueues is how many of a token's buckets may have queues of their own. The rest share one,
+// so that there are few to look at however many buckets it names.
 const bucketQueues = 64
 
 // A queueKey is what uploads have in common if each waits for whatever the one before it does.
 type queueKey struct {
-	share string
-	// diskBucket is set for those that need disk, and bucketHash for the rest.
-	diskBucket string
-	bucketHash uint32
+	share, bucket       string
+	needsDisk, isShared bool
 }
 
-func (c *uploadNeed) queueKey() queueKey {
-	if c.diskBytes > 0 {
-		return queueKey{share: c.memoryShare(), diskBucket: c.bucket}
+// keyFor gives no bucket a new queue while the shared one is in use, which may have its earlier
+// uploads. Those that need disk never share, or one bucket's quota would hold up another.
+func (b *books) keyFor(c *uploadNeed) queueKey {
+	own := queueKey{share: c.memoryShare(), bucket: c.bucket, needsDisk: c.diskBytes > 0}
+	if own.needsDisk || b.queues[own] != nil {
+		return own
 	}
-	hash := crc32.ChecksumIEEE([]byte(c.bucket)) % bucketQueues
-	return queueKey{share: c.memoryShare(), bucketHash: hash}
+	count := 0
+	for _, q := range b.rota {
+		if q.share == own.share {
+			count++
+		}
+	}
+	shared := queueKey{share: own.share, isShared: true}
+	if count >= bucketQueues || b.queues[shared] != nil {
+		return shared
+	}
+	return own
 }
 
 // A queue has waiting uploads in order of arrival. Queues take turns, and only their heads are
@@ -59,7 +68,7 @@ func (b *books) lineOf(c *uploadNeed) *line {
 func (b *books) join(c *uploadNeed, now time.Time) *queue {
 	l := b.lineOf(c)
 	b.review(l, now)
-	key := c.queueKey()
+	key := b.keyFor(c)
 	q := b.queues[key]
 	limit := l.queueLimit(q == nil)
 	if c.isRetry {
