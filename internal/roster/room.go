@@ -17,6 +17,13 @@ const (
 //
 // The ledger's entries go by this, so it can change only with their format.
 func (r *Roster) RoomForPublishes(without ...Box) int64 {
+	if len(without) == 0 {
+		return r.roomForPublishes
+	}
+	return r.findRoomForPublishes(without)
+}
+
+func (r *Roster) findRoomForPublishes(without []Box) int64 {
 	bytes, largest, boxes := r.sumDisks(without)
 	if bytes == math.MaxInt64 {
 		return bytes

@@ -44,6 +44,8 @@ type Roster struct {
 
 	venues    map[Site]Venue
 	unmetered []Member
+	// roomForPublishes is worked out once, since every box needs it for every publish.
+	roomForPublishes int64
 }
 
 // New makes a Roster of members.
@@ -78,6 +80,7 @@ func fromSorted(members []Member, venues map[Site]Venue) *Roster {
 	r := &Roster{members: members, index: make(map[Box]int, len(members)), bySite: map[Site][]Member{}}
 	r.venues = venues
 	r.unmetered = markMetered(members, venues)
+	r.roomForPublishes = r.findRoomForPublishes(nil)
 	first := 0
 	for i, m := range members {
 		r.index[m.Box] = i
