@@ -164,6 +164,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [past-scale](past-scale.md): the large runs of earlier builds
 - [four-thousand](four-thousand.md): the first whole run at full size, the one box that collapsed in it, and what else nearly failed
 - [large-runs](large-runs.md): making a run on hundreds of machines dependable
+- [a-lab-that-stays-up](a-lab-that-stays-up.md): late and robbed machines, what a packet costs, and why a large preload was slow
 - [h2-riders](h2-riders.md): a connection for each client, by TLS and HTTP/2, for every system
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat

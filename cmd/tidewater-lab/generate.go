@@ -52,6 +52,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.Float64Var(&o.DiskFactor, "disk-factor", 0, "a box's disk, as a multiple of its share of the floor (default 3)")
 	flags.Int64Var(&o.Shrink, "shrink", 1, "divide every object and disk by this; for target, the links too")
 	flags.DurationVar(&o.Calm, "calm", 0, "for target: scored time with no faults, after --duration")
+	flags.DurationVar(&o.Starve, "starve", 0, "for target: scored time after --calm, with a tenth of the boxes at 5% of their CPU and the busiest publisher dead")
 	flags.DurationVar(&o.Cut, "cut", 0, "for target: how long the cut lasts; what follows is put off (default: 22% of --duration)")
 	// Made the 4,000 boxes' objects fit in 142 GB; the saving itself was not measured. Off, since repair then has less to move. Turn
 	// it on only if the disks are too small, and say so: journal/four-thousand.md.

@@ -39,6 +39,7 @@ func execute() int {
 	}
 	root.AddCommand(
 		newRunCommand(),
+		newTryCommand(),
 		newPlanCommand(),
 		newSumCommand(),
 		newMergeCommand(),

@@ -28,7 +28,6 @@ func newRunCommand() *cobra.Command {
 	var o run.Options
 	var caches peers.Options
 	var quiet bool
-	var startAt int64
 	var natShare float64
 	var linkKind, tcp, riders string
 	command := &cobra.Command{
@@ -43,11 +42,8 @@ func newRunCommand() *cobra.Command {
 			if quiet {
 				o.Progress = io.Discard
 			}
-			o.StartAt = time.Unix(startAt, 0)
 			if o.Plan != "" && o.System != "tidewater" {
 				return errors.New("only tidewater can span machines")
-			} else if (o.Plan != "") != (startAt != 0 || o.StartFile != "" || o.Meet != "") {
-				return errors.New("--plan goes with --meet, --start-at or --start-file")
 			}
 			o.Riders = history.Riders(riders)
 			if o.Riders != history.H1 && o.Riders != history.H2 {
@@ -127,19 +123,18 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	flags.StringVar(&o.Plan, "plan", "", "the folder from \"plan\", to run as one machine of several")
 	flags.StringVar(&o.Host, "host", "", "with --plan: this machine's name in the inventory")
-	flags.Int64Var(&startAt, "start-at", 0, "with --plan: when the clock starts, in Unix seconds; leave time to start and preload")
-	flags.StringVar(&o.StartFile, "start-file", "", "with --plan: a file to wait for when ready, which gives --start-at")
-	flags.StringVar(&o.Meet, "meet", "", "with --plan: HOST:PORT, on one of the machines, where all agree on the start once they are ready")
-	flags.DurationVar(&o.MeetWithin, "meet-within", 100*time.Second, "with --meet: how long after the last event to keep the boxes up for a machine that is still reading")
+	flags.StringVar(&o.Meet, "meet", "", "with --plan: HOST:PORT, on one of the machines, which keeps them all in step")
+	// Shows whether a collapsed network comes back. Off, since many machines cost by the hour. Turn
+	// it on for a workload whose faults stop every publish for 30 s: journal/a-lab-that-stays-up.md.
+	flags.BoolVar(&o.PlayOn, "play-on", false, "with --plan: play to the end even if the network collapses")
+	flags.DurationVar(&o.MeetWithin, "meet-within", 100*time.Second, "with --plan: how long after the last event to keep the boxes up for a machine that is still reading")
 	// Keeps the lab punctual on a crowded machine. Off, since it needs root, and could starve whatever else runs there.
 	// Turn it on for a large run: journal/the-stall-in-a-site.md.
 	flags.BoolVar(&o.RealTime, "real-time", false, "give the player and the links real-time priority, on a machine of 8 cores or more that runs nothing else")
-	flags.StringSliceVar(&o.ProfileBoxes, "profile-boxes", nil, "the boxes to profile; \"player\" is the lab itself")
-	flags.DurationSliceVar(&o.ProfileAt, "profile-at", nil, "when to profile them: the CPU for 10 s, and then the heap")
-	command.MarkFlagsRequiredTogether("profile-boxes", "profile-at")
+	flags.StringSliceVar(&o.ProfileBoxes, "profile-boxes", nil, "the boxes to profile; \"player\" is the lab itself, and \"trusted\" every such box")
+	flags.DurationSliceVar(&o.ProfileAt, "profile-at", nil, "when to profile them for 10 s, besides in a long preload and at a collapse")
 	flags.DurationVar(&o.Linger, "linger", 100*time.Second, "with --plan: how long after the last event the boxes stay up and audited")
-	command.MarkFlagsRequiredTogether("plan", "host")
-	command.MarkFlagsMutuallyExclusive("start-at", "start-file", "meet")
+	command.MarkFlagsRequiredTogether("plan", "host", "meet")
 	command.MarkFlagRequired("out")
 	return command
 }
@@ -172,6 +167,8 @@ func conclude(report *figures.Report, out io.Writer) error {
 	report.Summarise(out)
 	if len(report.Violations) > 0 {
 		return errPromiseBroken
+	} else if report.Collapsed != "" {
+		return errors.New("the network collapsed " + report.Collapsed)
 	}
 	return nil
 }

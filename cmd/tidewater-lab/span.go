@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"runtime/debug"
-	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +23,7 @@ import (
 func newPlanCommand() *cobra.Command {
 	var hostsFile, out string
 	var on span.Hosts
+	var use uint
 	command := &cobra.Command{
 		Use:   "plan WORKLOAD_DIR --hosts FILE --out DIR",
 		Short: "Divide a workload's boxes among several machines",
@@ -37,21 +41,64 @@ func newPlanCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			on.Names = strings.Fields(string(hosts))
-			busiest, err := span.WritePlan(out, w, recipe.Sample, on)
+			machines, err := span.ParseMachines(string(hosts))
+			if err != nil {
+				return fmt.Errorf("%s: %w", hostsFile, err)
+			}
+			var spare []span.Machine
+			on.Machines, spare, err = span.Choose(machines, int(use))
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "The plan is in %s. At its peak, the busiest host should have %.2f times the mean load.\n", out, busiest)
+			expected, err := span.WritePlan(out, w, recipe.Sample, on)
+			if err != nil {
+				return err
+			}
+			describePlan(command.OutOrStdout(), expected, on.Machines, spare)
 			return nil
 		},
 	}
-	command.Flags().StringVar(&hostsFile, "hosts", "", "a file with each machine's name or address on a line")
+	command.Flags().StringVar(&hostsFile, "hosts", "", "a file with a line for each machine: its name or address, or what \"try\" printed there")
+	command.Flags().UintVar(&use, "machines", 0, "use only the least robbed so many, and leave the rest spare (default: all that are not robbed)")
 	command.Flags().StringVar(&out, "out", "", "the folder for the plan")
 	command.Flags().Float64Var(&on.DiskGB, "disk-gb", 0, "the most that the disks of one machine's boxes may add up to (default: no limit)")
 	command.Flags().IntVar(&on.FirstPort, "first-port", 5000, "the boxes take up to 5,000 ports from here up")
 	command.MarkFlagRequired("hosts")
 	command.MarkFlagRequired("out")
+	return command
+}
+
+// plannedBusy leaves a machine room for a fault, and for the forecast's error.
+const plannedBusy = 0.6
+
+func describePlan(out io.Writer, expected span.Forecast, used, spare []span.Machine) {
+	fmt.Fprintf(out, "At their peaks the %d machines should be %.0f%% busy, and the busiest %.0f%%. Meet at %s.\n",
+		len(used), 100*expected.Mean, 100*expected.Busiest, used[0].Name)
+	if expected.Mean > plannedBusy {
+		fmt.Fprintf(out, "That is too full: %.0f%% would take %.0f such machines.\n",
+			100*plannedBusy, math.Ceil(float64(len(used))*expected.Mean/plannedBusy))
+	}
+	for _, m := range spare {
+		fmt.Fprintf(out, "Not used: %s, with %.0f%% stolen and %.1f cores.\n", m.Name, 100*m.Stolen, m.Cores)
+	}
+}
+
+func newTryCommand() *cobra.Command {
+	var length time.Duration
+	command := &cobra.Command{
+		Use:   "try NAME",
+		Short: "Measure this machine's speed and stolen time, as a line for plan's hosts file",
+		Long:  "Try works on every core. Run it on all the machines at once, since they may rob each other.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if length < time.Second {
+				return errors.New("--for must be at least a second")
+			}
+			fmt.Fprintln(command.OutOrStdout(), span.Try(command.Context(), args[0], length))
+			return command.Context().Err()
+		},
+	}
+	command.Flags().DurationVar(&length, "for", 20*time.Second, "how long")
 	return command
 }
 

@@ -34,12 +34,13 @@ func init() {
 
 // A shardMessage goes from the Fabric to a shard, as JSON. One field is set.
 type shardMessage struct {
-	Listen   *ingress      `json:",omitempty"`
-	Register *registration `json:",omitempty"`
-	Cut      []bool        `json:",omitempty"` // which side each site is on
-	Capped   *bool         `json:",omitempty"`
-	Cable    *hostCable    `json:",omitempty"`
-	Tally    bool          `json:",omitempty"`
+	Listen       *ingress        `json:",omitempty"`
+	Register     *registration   `json:",omitempty"`
+	Cut          []bool          `json:",omitempty"` // which side each site is on
+	Capped       *bool           `json:",omitempty"`
+	Cable        *hostCable      `json:",omitempty"`
+	NanosPerByte map[int]float64 `json:",omitempty"` // by link
+	Tally        bool            `json:",omitempty"`
 }
 
 type reply struct {

@@ -2,7 +2,11 @@ package links
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
+	"time"
 )
 
 // A link's queue lives in one machine's memory, so a connection to a site on another machine passes
@@ -66,23 +70,54 @@ func (p *plan) ends(from, to int) (a, b host, crossesUplinks bool) {
 	return a, b, a.Site != b.Site
 }
 
-// shareUplinks gives this machine, for a site that is split between machines, its boxes' share of the uplink.
-func (p *plan) shareUplinks(elsewhere func(host string) bool) {
+// A splitUplink is the uplink of a site that has boxes both here and on other machines.
+type splitUplink struct {
+	Out, In int // links
+	// NanosPerByte is the whole uplink's, and FairShare the part of the site's boxes that are here.
+	NanosPerByte, FairShare float64
+}
+
+// nanosPerByte gives this machine what the others leave of the uplink, and at least its fair share.
+func (u splitUplink) nanosPerByte(bytesPerSecondElsewhere float64) float64 {
+	left := 1 - bytesPerSecondElsewhere*u.NanosPerByte/float64(time.Second)
+	return u.NanosPerByte / max(left, u.FairShare)
+}
+
+// findSplitUplinks marks the hosts that are elsewhere, and notes the uplinks that they share.
+func (p *plan) findSplitUplinks(elsewhere func(host string) bool) {
 	all := map[int]int{}
 	here := map[int]int{}
 	for i := range p.Hosts {
 		h := &p.Hosts[i]
 		h.Elsewhere = elsewhere != nil && elsewhere(h.Name)
-		for _, link := range []int{h.UplinkOut, h.UplinkIn} {
-			all[link]++
-			if !h.Elsewhere {
-				here[link]++
+		all[h.UplinkOut]++
+		if !h.Elsewhere {
+			here[h.UplinkOut]++
+		}
+	}
+	p.Split = map[string]splitUplink{}
+	for _, h := range p.Hosts {
+		if link := h.UplinkOut; link != noLink && !h.Elsewhere && here[link] < all[link] {
+			p.Split[p.Sites[h.Site]] = splitUplink{
+				Out:          link,
+				In:           h.UplinkIn,
+				NanosPerByte: p.Links[link].NanosPerByte,
+				FairShare:    float64(here[link]) / float64(all[link]),
 			}
 		}
 	}
-	for link, boxes := range here {
-		if link != noLink {
-			p.Links[link].NanosPerByte *= float64(all[link]) / float64(boxes)
-		}
+}
+
+// SplitSites lists the sites whose uplinks this machine shares with others.
+func (f *Fabric) SplitSites() []string { return slices.Sorted(maps.Keys(f.plan.Split)) }
+
+// SetUsedElsewhere says how many bytes a second other machines now take of a split site's uplink.
+// Until it is told, this machine may use all of it.
+func (f *Fabric) SetUsedElsewhere(site string, in, out float64) error {
+	u, isSplit := f.plan.Split[site]
+	if !isSplit {
+		return fmt.Errorf("links: site %q is not split between this machine and another", site)
 	}
+	speeds := map[int]float64{u.In: u.nanosPerByte(in), u.Out: u.nanosPerByte(out)}
+	return f.tellAll(shardMessage{NanosPerByte: speeds})
 }

@@ -2,6 +2,7 @@ package links
 
 import (
 	"context"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -52,4 +53,29 @@ func TestDiallersOnTwoMachinesShareTheUplinkOfAThird(t *testing.T) {
 	if got := machines["a0"].Counts().Intersite + machines["b0"].Counts().Intersite + machines["c0"].Counts().Intersite; got != 4*size {
 		t.Errorf("the machines counted %d bytes between them, want %d", got, 4*size)
 	}
+}
+
+func TestOneBoxOfASplitSiteGetsWhatTheOthersLeaveOfItsUplink(t *testing.T) {
+	t.Parallel()
+	const uplinkBytesPerSecond = 4_000_000
+	f, err := Start(t.Context(), Topology{
+		Sites: []Site{
+			{Name: "a", Boxes: []string{"a0", "a1", "a2", "a3"}, UplinkMbit: uplinkBytesPerSecond * 8 / 1e6},
+			{Name: "b", Boxes: []string{"b0"}},
+		},
+		RTT:       func(a, b string) time.Duration { return testRTT },
+		Elsewhere: func(host string) bool { return host != "a0" && host != "b0" },
+	})
+	must(t, err)
+	defer f.Close()
+	for elsewhere, want := range map[float64]float64{0: 4e6, 1e6: 3e6, 4e6: 1e6, 9e6: 1e6} {
+		if got := 1e9 / f.plan.Split["a"].nanosPerByte(elsewhere); math.Abs(got-want) > 1 {
+			t.Errorf("with %.0f bytes a second used elsewhere it gets %.0f, want %.0f", elsewhere, got, want)
+		}
+	}
+	must(t, f.SetUsedElsewhere("a", uplinkBytesPerSecond, uplinkBytesPerSecond))
+	c := dial(t, f, "a0", serve(t, f, "b0", echo))
+	began := time.Now()
+	echoes(t, c, uplinkBytesPerSecond/8)
+	atLeast(t, "a transfer at a quarter of the uplink", began, time.Second/2)
 }

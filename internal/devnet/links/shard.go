@@ -213,6 +213,10 @@ func (s *shard) obey(o shardMessage) reply {
 		s.book[o.Register.Name] = o.Register.To
 	case o.Capped != nil:
 		s.capped = *o.Capped
+	case o.NanosPerByte != nil:
+		for link, nanos := range o.NanosPerByte {
+			s.links[link].NanosPerByte = nanos
+		}
 	case o.Cable != nil:
 		s.cables[o.Cable.Host] = o.Cable.Cable
 	case o.Cut != nil:

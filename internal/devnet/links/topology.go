@@ -56,7 +56,8 @@ type plan struct {
 	Sites  []string
 	Hosts  []host
 	Links  []linkSpec
-	OneWay [][]time.Duration // by site and site
+	OneWay [][]time.Duration      // by site and site
+	Split  map[string]splitUplink // by site
 }
 
 // A host is a box or an endpoint. Its links are indexes into plan.Links, or noLink.
@@ -132,7 +133,7 @@ func (t Topology) plan() (plan, error) {
 		}
 		named[h.Name] = true
 	}
-	p.shareUplinks(t.Elsewhere)
+	p.findSplitUplinks(t.Elsewhere)
 	return p, nil
 }
 

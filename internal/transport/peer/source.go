@@ -1,9 +1,9 @@
 package peer
 
-import _ "embed"
+import "embed"
 
-// KindsSource is the text of kinds.go, from which the lab names the kinds in its reports.
+// KindsSource has the files that define the kinds, from which the lab names them in its reports.
 // The linker leaves it out of a box.
 //
-//go:embed kinds.go
-var KindsSource string
+//go:embed kinds*.go
+var KindsSource embed.FS

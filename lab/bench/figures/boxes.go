@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -58,6 +59,7 @@ type bill struct {
 func (b *bill) add(u history.BoxUse) {
 	if b.boxes == nil {
 		b.boxes = map[string]bool{}
+		b.sum.Kinds = map[peer.Kind]int64{}
 	}
 	b.boxes[u.Box] = true
 	b.lived += u.To - u.From
@@ -77,15 +79,19 @@ func (b *bill) add(u history.BoxUse) {
 	b.sum.Handshakes += u.Handshakes
 	b.sum.SentKB += u.SentKB
 	b.sum.Suspects += u.Suspects
+	for kind, messages := range u.Kinds {
+		b.sum.Kinds[kind] += messages
+	}
+}
+
+func per(amount, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(1000*amount/divisor) / 1000
 }
 
 func (b *bill) spending() Spending {
-	per := func(amount, divisor float64) float64 {
-		if divisor == 0 {
-			return 0
-		}
-		return math.Round(10*amount/divisor) / 10
-	}
 	return Spending{
 		Boxes:      len(b.boxes),
 		CPUPct:     per(100*b.sum.CPU.Seconds(), b.lived.Seconds()),
@@ -120,14 +126,9 @@ func (r *Report) addSpending(records []history.Record) error {
 			steps[i].others.add(u)
 		}
 	}
-	for _, record := range records {
-		if record.BoxUses == nil {
-			continue
-		}
-		err := history.Each(add, record.BoxUses)
-		if err != nil {
-			return err
-		}
+	err := eachBoxUse(add, records)
+	if err != nil {
+		return err
 	}
 	for i, bills := range steps {
 		r.Steps[i].Spenders = Spenders{Others: bills.others.spending(), CutOff: bills.cutOff.spending(), Leader: bills.leader.spending()}
@@ -141,6 +142,19 @@ func (r *Report) addSpending(records []history.Record) error {
 		})
 	}
 	slices.SortStableFunc(r.Boxes, func(a, b Box) int { return cmp.Compare(b.AnonMB, a.AnonMB) })
+	return nil
+}
+
+func eachBoxUse(visit func(history.BoxUse), records []history.Record) error {
+	for _, record := range records {
+		if record.BoxUses == nil {
+			continue
+		}
+		err := history.Each(visit, record.BoxUses)
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -93,7 +93,7 @@ func (c *computer) conclude(parts []*computer, records []history.Record) (*Repor
 		return nil, err
 	}
 	report := c.report(records)
-	return report, report.addSpending(records)
+	return report, cmp.Or(report.addSpending(records), report.addRoles(records))
 }
 
 // sort does now, on this goroutine's core, what ranking would do later on one.
@@ -255,11 +255,12 @@ func (c *computer) report(records []history.Record) *Report {
 	r.Stages = stagesOf(records)
 	r.Riders = cmp.Or(records[0].Riders, history.H1)
 	r.Connections = records[0].Connections
+	slowed := slowedSites(records)
 	var scored []*tally
 	var intersite int64
 	for _, name := range c.order {
 		t := c.phases[name]
-		f := summarise(t)
+		f := summarise(slowed, t)
 		f.Uplinks = busiestUplinks(records, func(phase string) bool { return phase == name })
 		r.Phases[name] = f
 		intersite += t.sums.IntersiteBytes
@@ -267,22 +268,29 @@ func (c *computer) report(records []history.Record) *Report {
 			scored = append(scored, t)
 		}
 	}
-	r.Total = summarise(scored...)
+	r.Total = summarise(slowed, scored...)
 	r.Total.IntersiteBytes = intersite
 	r.Total.Uplinks = busiestUplinks(records, func(phase string) bool { return phase != workload.Warmup })
 	for _, record := range records {
 		r.Notes = append(r.Notes, record.Warnings...)
-		if record.Unfinished {
+		r.Collapsed = cmp.Or(r.Collapsed, record.Collapsed)
+		if record.Missed != "" {
+			r.Gaps = append(r.Gaps, record.Missed)
+		}
+		if record.Unfinished && record.Collapsed == "" {
 			r.Gaps = append(r.Gaps, fmt.Sprintf("%s was stopped at %.0f s", record.Host, record.AuditedUntilMs/1000))
 		}
 		for name, value := range record.Counters {
 			r.Counters[name] += value
 		}
 	}
+	if r.Collapsed != "" {
+		r.Gaps = append(r.Gaps, "the run was ended because the network collapsed "+r.Collapsed)
+	}
 	return r
 }
 
-func summarise(tallies ...*tally) Figures {
+func summarise(slowedSites map[string]bool, tallies ...*tally) Figures {
 	f := Figures{Sources: map[string]int{}}
 	var all, live, finish, publish, visible, calls union
 	sites := map[string]union{}
@@ -326,14 +334,19 @@ func summarise(tallies ...*tally) Figures {
 	if f.Calls > 0 {
 		f.Call = calls.waits()
 	}
+	var healthy union
 	worst := -1
 	for _, site := range slices.Sorted(maps.Keys(sites)) {
+		if !slowedSites[site] {
+			healthy = append(healthy, sites[site]...)
+		}
 		if p99, _ := sites[site].rank(990); p99 > worst {
 			worst = p99
 			f.WorstSite = site
 			f.WorstSiteP99 = sites[site].percentile(990)
 		}
 	}
+	f.HealthyWait = healthy.waits()
 	p99, _ := all.rank(990)
 	f.Slowest = slowest(groups, p99)
 	return f

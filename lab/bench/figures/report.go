@@ -37,6 +37,11 @@ type Report struct {
 	Stages []Stage `json:"stages"`
 	// Gaps are the ways in which the record is incomplete. Floors are judged only until the first machine was stopped.
 	Gaps []string `json:"gaps,omitempty"`
+	// Collapsed says when and why the machines ended the run early.
+	Collapsed string `json:"collapsed,omitempty"`
+	// Roles and Leads are there only in a run on several machines.
+	Roles []Role `json:"roles,omitempty"`
+	Leads []Lead `json:"leads,omitempty"`
 	// Bounds is nil for a workload that is too large.
 	Bounds *Bounds `json:"bounds,omitempty"`
 	// Counters are the boxes' own, summed over the network, for the time of the run.
@@ -54,6 +59,8 @@ type Figures struct {
 	Wait     Waits `json:"wait_ms"`
 	LiveWait Waits `json:"live_wait_ms"`
 	Finish   Waits `json:"finish_ms"`
+	// HealthyWait is LiveWait without the sites in which the workload ever slows a box.
+	HealthyWait Waits `json:"healthy_wait_ms"`
 	// WorstSiteP99 is the highest p99 wait of one site's live reads, which was at WorstSite.
 	WorstSiteP99 Ms     `json:"worst_site_p99_ms"`
 	WorstSite    string `json:"worst_site"`

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/usage"
 )
 
 const (
@@ -22,6 +23,9 @@ func judgeLab(late Times, records []history.Record) Lab {
 	for _, r := range records {
 		lab.Reasons = append(lab.Reasons, r.Strains...)
 		lab.RelayLateP99Ms = max(lab.RelayLateP99Ms, r.RelayLateP99Ms)
+		if stolen := stolenShare(r.Samples); stolen > usage.MostStolen && r.Host != "" {
+			lab.Reasons = append(lab.Reasons, fmt.Sprintf("%s had %.0f%% of its time stolen", r.Host, 100*stolen))
+		}
 		for _, s := range r.Samples {
 			ms := s.ToMs - s.FromMs
 			allMs += ms
@@ -48,4 +52,13 @@ func judgeLab(late Times, records []history.Record) Lab {
 	}
 	lab.Bottleneck = len(lab.Reasons) > 0
 	return lab
+}
+
+func stolenShare(samples []history.Sample) float64 {
+	var allMs, stolenMs float64
+	for _, s := range samples {
+		allMs += s.ToMs - s.FromMs
+		stolenMs += (s.ToMs - s.FromMs) * s.MachineStolen
+	}
+	return stolenMs / max(allMs, 1)
 }

@@ -42,9 +42,10 @@ func stagesOf(records []history.Record) (stages []Stage) {
 	return stages
 }
 
-// WriteTables saves the run step by step in steps.txt, and box by box in boxes.txt.
+// WriteTables saves the run step by step in steps.txt, box by box in boxes.txt, and its messages in kinds.txt.
 func (r *Report) WriteTables(dir string) error {
-	for name, write := range map[string]func(io.Writer){"steps.txt": r.tabulateSteps, "boxes.txt": r.tabulateBoxes} {
+	tables := map[string]func(io.Writer){"steps.txt": r.tabulateSteps, "boxes.txt": r.tabulateBoxes, "kinds.txt": r.tabulateKinds}
+	for name, write := range tables {
 		var text bytes.Buffer
 		table := tabwriter.NewWriter(&text, 0, 0, 1, ' ', tabwriter.AlignRight)
 		write(table)
@@ -93,6 +94,7 @@ func (r *Report) SummariseOverTime(out io.Writer) {
 	fmt.Fprintf(out, "The last minute's live reads: %s (p50), %s (p99), %s (p99.9)\n",
 		show(r.LastMinute.P50), show(r.LastMinute.P99), show(r.LastMinute.P999))
 	if len(r.Boxes) > 0 {
+		r.summariseRoles(out)
 		largest := r.Boxes[0]
 		fmt.Fprintf(out, "Memory that can't be reclaimed: at most %.0f MB in the median box, and %.0f in %s, at %.0f s\n",
 			r.Boxes[len(r.Boxes)/2].AnonMB, largest.AnonMB, largest.Name, largest.MostAnonAtS)

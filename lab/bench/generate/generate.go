@@ -111,7 +111,7 @@ func (d *draft) coldStart(scenario func(*draft)) (err error) {
 		return err
 	}
 	d.start = d.Warmup.Seconds()
-	d.end = (d.Warmup + d.Duration + d.Calm + d.longerCut()).Seconds()
+	d.end = (d.Warmup + d.Duration + d.Calm + d.Starve + d.longerCut()).Seconds()
 	d.town, err = newTown(d.rng, d.Shape, d.Boxes, d.Scenario == "target")
 	if err != nil {
 		return err

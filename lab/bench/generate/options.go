@@ -22,6 +22,8 @@ type Options struct {
 	Duration  time.Duration // scored, after the warmup; for a warm scenario, both days
 	// Calm follows the end of target's faults and recovery, and is scored too.
 	Calm time.Duration
+	// Starve follows Calm. For that long a tenth of target's boxes are starved, and its busiest publisher is dead.
+	Starve time.Duration
 	// Cut, unless zero, is how long target's cut lasts, instead of its share of Duration. What follows it keeps its length.
 	Cut time.Duration
 	// Trim cuts target's preloaded objects off after the last byte that any read reaches, for machines with small disks.
@@ -120,6 +122,8 @@ func (o Options) check() error {
 		return fmt.Errorf("objects can be shrunk by 1 to %d times, and machines can't be negative", mostShrink)
 	case o.Scenario != "target" && (o.Sample > 1 || o.Calm != 0) || o.Calm < 0:
 		return errors.New("only target can be sampled or end in calm, which can't be negative")
+	case o.Scenario != "target" && o.Starve != 0 || o.Starve < 0:
+		return errors.New("only target can end starved, for a time that can't be negative")
 	case o.Scenario != "target" && (o.Cut != 0 || o.Trim) || o.Cut < 0:
 		return errors.New("only target can be trimmed or given its cut's length, which can't be negative")
 	case o.Scenario != "target" && o.Publishers != 0 || o.Publishers < 0:

@@ -16,7 +16,7 @@ func scenarios() map[string]func(*draft) {
 // at is the time when a share of the scored part has passed.
 func (d *draft) at(share float64) float64 {
 	longer := d.longerCut().Seconds()
-	t := d.start + share*(d.end-d.Calm.Seconds()-longer-d.start)
+	t := d.start + share*(d.end-(d.Calm+d.Starve).Seconds()-longer-d.start)
 	if share >= healShare {
 		return t + longer
 	}

@@ -28,7 +28,7 @@ func (o Options) longerCut() time.Duration {
 }
 
 // target is a day's worst at the network's full size: a steady peak as riders move, then a flash crowd,
-// then one machine in twenty failing with all its boxes, then a cut, and perhaps calm.
+// then one machine in twenty failing with all its boxes, then a cut, and perhaps calm and starvation.
 func target(d *draft) {
 	for _, p := range []struct {
 		share float64
@@ -57,6 +57,9 @@ func target(d *draft) {
 		}
 	}
 	d.cut(cutShare, healShare)
+	if d.Starve > 0 {
+		d.starve()
+	}
 	addReads()
 }
 

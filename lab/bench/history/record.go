@@ -101,6 +101,9 @@ type Timeline struct {
 	Host       string  `json:"host,omitempty"`
 	Unfinished bool    `json:"unfinished,omitempty"`
 	Stages     []Stage `json:"stages"`
+	// Missed says what a late machine skipped, and Collapsed why the run was ended early.
+	Missed    string `json:"missed,omitempty"`
+	Collapsed string `json:"collapsed,omitempty"`
 	// AuditedUntilMs is when the disks were last looked at.
 	AuditedUntilMs float64 `json:"audited_until_ms"`
 	// RelayLateP99Ms is how late the links' relay delivered packets.

@@ -22,17 +22,20 @@ var names = sync.OnceValue(readNames)
 
 func readNames() map[peer.Kind]string {
 	files := token.NewFileSet()
-	kinds, err := parser.ParseFile(files, "", peer.KindsSource, 0)
-	if err != nil {
-		return nil
-	}
 	kindType, _ := parser.ParseFile(files, "", "package peer; type Kind uint8", 0)
+	parsed := []*ast.File{kindType}
+	sources, _ := peer.KindsSource.ReadDir(".") // these were compiled, so they can be read and parsed
+	for _, source := range sources {
+		text, _ := peer.KindsSource.ReadFile(source.Name())
+		file, _ := parser.ParseFile(files, source.Name(), text, 0)
+		parsed = append(parsed, file)
+	}
 	checker := types.Config{Error: func(error) {}} // the rest of the package is missing
-	checked, _ := checker.Check("peer", files, []*ast.File{kinds, kindType}, nil)
+	checked, _ := checker.Check("peer", files, parsed, nil)
 	names := map[peer.Kind]string{}
 	for _, name := range checked.Scope().Names() {
 		kind, isConstant := checked.Scope().Lookup(name).(*types.Const)
-		if isConstant {
+		if isConstant && strings.HasPrefix(name, "Kind") {
 			number, _ := constant.Uint64Val(kind.Val())
 			names[peer.Kind(number)] = strings.TrimPrefix(name, "Kind")
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestAKindIsNamedByItsConstantOrElseByItsNumber(t *testing.T) {
-	for kind, want := range map[peer.Kind]string{peer.KindRaft: "Raft", 0: "0"} {
+	for kind, want := range map[peer.Kind]string{peer.KindRaft: "Raft", peer.KindGuesses: "Guesses", 0: "0"} {
 		if got := Name(kind); got != want {
 			t.Errorf("kind %d is called %q, not %q", kind, got, want)
 		}

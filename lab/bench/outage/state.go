@@ -70,6 +70,13 @@ func (s *State) Running(box string) bool {
 	return !s.killed[box] && !s.paused[box]
 }
 
+// Slowed reports whether the box has a slowdown.
+func (s *State) Slowed(box string) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.slowed[box]
+}
+
 // Live reports whether the box is running, and on the side of any cut that has more boxes.
 // When the sides are equal, neither has more.
 func (s *State) Live(box string) bool {

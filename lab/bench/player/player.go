@@ -44,6 +44,14 @@ type Player struct {
 	probes sync.WaitGroup
 	// Fired, Ended and Failed count the workload's requests so far.
 	Fired, Ended, Failed atomic.Int64
+	// LiveReads have ended, after LiveTries in all, at boxes that are not slowed.
+	// LivePublishes have begun, and Acknowledged succeeded.
+	LiveReads, LiveTries, LivePublishes, Acknowledged atomic.Int64
+	// MissedUntil may be set before Play, which then skips the requests and probes that were due
+	// earlier. Missed counts those requests, and may be read after Play.
+	MissedUntil time.Duration
+	Missed      int
+	isStopped   atomic.Bool
 	// LastDue is the time of the workload's last event, on any machine. It may be read after Play.
 	LastDue time.Duration
 }
@@ -83,14 +91,21 @@ func (p *Player) Play(ctx context.Context) error {
 
 	workers := newWorkers()
 	defer workers.dismiss()
-	cues, failure := p.readAhead(ctx)
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	cues, failure := p.readAhead(reading)
 	phase := p.Workload.FirstPhase()
 	for c := range cues {
 		p.sleepUntil(ctx, alarm, c.At)
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || p.isStopped.Load() {
 			return ctx.Err()
 		}
 		switch {
+		case c.At < p.MissedUntil && c.Op == probeOp:
+		case c.At < p.MissedUntil && c.Op.ByClient():
+			if p.mine[c.Box] {
+				p.Missed++
+			}
 		case c.Op == workload.Phase:
 			phase = c.Arg
 			p.EnterPhase(phase)
@@ -107,18 +122,36 @@ func (p *Player) Play(ctx context.Context) error {
 			unrecorded <- r
 		}
 	}
+	p.Stop()
 	return failure()
 }
 
+// Stop makes Play fire nothing more, and return when the requests under way have ended.
+// It reports whether any event was left to fire.
+func (p *Player) Stop() bool { return !p.isStopped.Swap(true) }
+
+// IsStopped reports whether Play has fired its last event.
+func (p *Player) IsStopped() bool { return p.isStopped.Load() }
+
 func (p *Player) perform(ctx context.Context, r *request, c cue) {
 	defer r.done.Unlock()
+	isSlowed := p.State.Slowed(c.Box)
 	if c.Op == workload.Get {
 		r.row.Range = c.Arg
 	}
 	if c.Op.Reads() {
 		r.row = p.Clients.Get(ctx, r.row)
 	} else {
+		if r.row.Live {
+			p.LivePublishes.Add(1)
+		}
 		r.row = p.put(ctx, r.row, c.publish)
+	}
+	if c.Op.Reads() && r.row.Live && !isSlowed {
+		p.LiveReads.Add(1)
+		p.LiveTries.Add(int64(r.row.Tries))
+	} else if !c.Op.Reads() && r.row.Outcome == history.OK {
+		p.Acknowledged.Add(1)
 	}
 	p.Ended.Add(1)
 	if r.row.Outcome != history.OK && r.row.Outcome != history.Unscored {
@@ -145,7 +178,7 @@ func (p *Player) put(ctx context.Context, row history.Row, publish content.Conte
 const longestNap = 50 * time.Millisecond
 
 func (p *Player) sleepUntil(ctx context.Context, by alarm, at time.Duration) {
-	for left := at - p.Clock(); left > 0 && ctx.Err() == nil; left = at - p.Clock() {
+	for left := at - p.Clock(); left > 0 && ctx.Err() == nil && !p.isStopped.Load(); left = at - p.Clock() {
 		by.nap(min(left, longestNap))
 	}
 }

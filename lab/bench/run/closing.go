@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/lab/bench/check"
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
 )
@@ -38,6 +39,21 @@ func (s *session) noteStrains() {
 	if rationed, ok := s.system.(system.Rationed); ok {
 		s.timeline.Strains = append(s.timeline.Strains, rationed.Shortages()...)
 	}
+}
+
+// noteMissed records the requests that fell due before this machine was ready.
+func (s *session) noteMissed(p *player.Player) {
+	if p.MissedUntil > 0 {
+		s.timeline.Missed = fmt.Sprintf("%s was %.1f s late, and skipped %d requests", s.Host, p.MissedUntil.Seconds(), p.Missed)
+	}
+}
+
+// abandon leaves the record of a collapsed run as it stands, with no closing audit.
+func (s *session) abandon(ctx context.Context, why string) {
+	s.timeline.Collapsed = why
+	s.timeline.Unfinished = true
+	s.timeline.AuditedUntilMs = history.Ms(s.auditor.ScannedUntil())
+	s.awaitOthersReads(ctx, s.clock())
 }
 
 // noteRiders records the riders' connections, and the strains that only such riders put on the lab.

@@ -100,6 +100,7 @@ func (m *monitor) follow(p *player.Player) {
 		}
 		was := m.at
 		m.timeline.Samples = append(m.timeline.Samples, m.sample(phase))
+		m.tellChair(p, m.timeline.Samples[len(m.timeline.Samples)-1])
 		phase = next
 		m.watchRoom()
 		if m.accountant != nil && (!more || m.at/figures.StepLength > was/figures.StepLength) {

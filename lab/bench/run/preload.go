@@ -13,10 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/lab/bench/check"
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/courier"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/meeting"
 	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/workload"
@@ -44,6 +46,8 @@ const (
 // preload publishes the workload's objects, and leaves the system and the machine at rest.
 func (s *session) preload(ctx context.Context) error {
 	links := s.system.Links()
+	stopProfiles := s.profilePreload(ctx)
+	defer stopProfiles()
 	if err := links.SetCapped(false); err != nil {
 		return err
 	} else if err := s.publishCouriers(ctx); err != nil {
@@ -57,24 +61,36 @@ func (s *session) preload(ctx context.Context) error {
 		return err
 	}
 	if s.spans() {
-		// These two leave little to read at the last moment.
-		s.auditor.Scan()
-		if err := player.New(player.Config{Workload: s.workload, Catalogue: s.catalogue}).ExpectAll(ctx); err != nil {
+		if err := s.settleWithOthers(ctx); err != nil {
 			return err
 		}
-		s.finished("settling")
-		if err := s.awaitOthers(ctx); err != nil {
-			return err
-		}
-		s.finished("waiting for the others")
-		s.auditor.Scan()
 	} else {
 		s.awaitBareFloor(ctx)
 	}
 	s.auditor.Measure(s.files.uses.Write)
 	runtime.GC()
 	// Without the flush, the kernel would write the preload out in the middle of the run.
-	return cmp.Or(ctx.Err(), s.flushInTime(), links.SetCapped(true))
+	return cmp.Or(ctx.Err(), flush(s.scratch), links.SetCapped(true))
+}
+
+// settleWithOthers returns once every machine's objects are published, and due at every box.
+func (s *session) settleWithOthers(ctx context.Context) error {
+	// These two leave little to read at the last moment.
+	s.auditor.Scan()
+	err := player.New(player.Config{Workload: s.workload, Catalogue: s.catalogue}).ExpectAll(ctx)
+	if err != nil {
+		return err
+	}
+	s.finished("settling")
+	err = s.reach(ctx, meeting.Preloaded, "preload")
+	if err != nil {
+		return err
+	}
+	due := time.Now().Add(check.VisibleWithin)
+	err = flush(s.scratch)
+	sleep.For(ctx, time.Until(due))
+	s.auditor.Scan()
+	return err
 }
 
 func (s *session) publishCouriers(ctx context.Context) error {

@@ -19,15 +19,19 @@ const (
 	profileLength = 10 * time.Second
 	// profileSlack is how much longer an overloaded box is given to hand one over.
 	profileSlack = 15 * time.Second
-	// playerName, among the boxes to profile, is the lab's own process.
-	playerName = "player"
+	// Among the boxes to profile, playerName is the lab's own process, and trustedName every trusted box.
+	playerName  = "player"
+	trustedName = "trusted"
+	// preloadProfileAfter lets a preload reach its steady rate.
+	preloadProfileAfter = 10 * time.Second
 )
 
 // prepareProfiles gains access to those of ProfileBoxes that are on this machine.
 func (s *session) prepareProfiles(ctx context.Context) error {
 	s.profilers = map[string]system.Profiler{}
 	for _, box := range s.localBoxes() {
-		if !slices.Contains(s.ProfileBoxes, box.Name) {
+		asTrusted := slices.Contains(s.ProfileBoxes, trustedName) && slices.Contains(s.workload.Trusted, box.Name)
+		if !asTrusted && !slices.Contains(s.ProfileBoxes, box.Name) {
 			continue
 		}
 		inspected, ok := s.system.(system.Inspected)
@@ -43,7 +47,7 @@ func (s *session) prepareProfiles(ctx context.Context) error {
 	return nil
 }
 
-// takeProfiles saves the chosen boxes' CPU profile and execution trace from each moment of ProfileAt, and their heap as that ends.
+// takeProfiles profiles the chosen boxes at each moment of ProfileAt.
 func (s *session) takeProfiles(ctx context.Context) {
 	var taking sync.WaitGroup
 	defer taking.Wait()
@@ -51,43 +55,61 @@ func (s *session) takeProfiles(ctx context.Context) {
 		if !sleep.For(ctx, at-s.clock()) {
 			return
 		}
-		for box, profiler := range s.profilers {
-			taking.Go(func() { s.profileBox(ctx, box, profiler, at) })
-		}
-		if slices.Contains(s.ProfileBoxes, playerName) {
-			taking.Go(func() { s.profilePlayer(ctx, at) })
-		}
+		taking.Go(func() { s.profileAll(ctx, fmt.Sprintf("%.0fs", at.Seconds())) })
 	}
 }
 
-func (s *session) profileBox(ctx context.Context, box string, profiler system.Profiler, at time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, profileLength+profileSlack)
-	defer cancel()
-	var tracing sync.WaitGroup
-	defer tracing.Wait()
-	tracing.Go(func() {
-		trace, err := profiler(ctx, fmt.Sprintf("trace?seconds=%.0f", profileLength.Seconds()))
-		s.saveProfile(at, box+".trace", trace, err)
+// profilePreload profiles the chosen boxes, unless it is stopped first.
+func (s *session) profilePreload(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var taking sync.WaitGroup
+	taking.Go(func() {
+		if sleep.For(ctx, preloadProfileAfter) {
+			s.profileAll(ctx, "preload")
+		}
 	})
-	cpu, err := profiler(ctx, fmt.Sprintf("profile?seconds=%.0f", profileLength.Seconds()))
-	s.saveProfile(at, "cpu-"+box+".pprof", cpu, err)
-	heap, err := profiler(ctx, "heap")
-	s.saveProfile(at, "heap-"+box+".pprof", heap, err)
+	return func() {
+		cancel()
+		taking.Wait()
+	}
 }
 
-func (s *session) profilePlayer(ctx context.Context, at time.Duration) {
+// profileAll saves the chosen boxes' goroutines, their CPU for a while, and then their heaps.
+func (s *session) profileAll(ctx context.Context, when string) {
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	for box, profiler := range s.profilers {
+		taking.Go(func() { s.profileBox(ctx, box, profiler, when) })
+	}
+	if slices.Contains(s.ProfileBoxes, playerName) {
+		taking.Go(func() { s.profilePlayer(ctx, when) })
+	}
+}
+
+func (s *session) profileBox(ctx context.Context, box string, profiler system.Profiler, when string) {
+	ctx, cancel := context.WithTimeout(ctx, profileLength+profileSlack)
+	defer cancel()
+	goroutines, err := profiler(ctx, "goroutine")
+	s.saveProfile(when, "goroutines-"+box+".pprof", goroutines, err)
+	cpu, err := profiler(ctx, fmt.Sprintf("profile?seconds=%.0f", profileLength.Seconds()))
+	s.saveProfile(when, "cpu-"+box+".pprof", cpu, err)
+	heap, err := profiler(ctx, "heap")
+	s.saveProfile(when, "heap-"+box+".pprof", heap, err)
+}
+
+func (s *session) profilePlayer(ctx context.Context, when string) {
 	var cpu bytes.Buffer
 	err := pprof.StartCPUProfile(&cpu)
 	if err == nil {
 		sleep.For(ctx, profileLength)
 		pprof.StopCPUProfile()
 	}
-	s.saveProfile(at, playerName+".pprof", cpu.Bytes(), err)
+	s.saveProfile(when, playerName+".pprof", cpu.Bytes(), err)
 }
 
 // saveProfile only mentions a failure, since the box may be dead just then.
-func (s *session) saveProfile(at time.Duration, what string, profile []byte, err error) {
-	name := fmt.Sprintf("%.0fs-%s", at.Seconds(), what)
+func (s *session) saveProfile(when, what string, profile []byte, err error) {
+	name := when + "-" + what
 	if err == nil {
 		err = s.save("profiles", name, profile)
 	}

@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/lab/bench/faults"
 	"harborline.example/tidewater/lab/bench/figures"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/meeting"
 	"harborline.example/tidewater/lab/bench/outage"
 	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/player"
@@ -50,19 +51,18 @@ type Options struct {
 	Scratch string
 	Keep    bool
 	// Plan, unless empty, is a folder that divides the run among machines, of which this one is Host.
-	// The clock then starts at StartAt, and the disks are watched for Linger after the last event.
+	// The disks are then watched for Linger after the last event.
 	Plan, Host string
-	StartAt    time.Time
 	Linger     time.Duration
-	// StartFile, unless empty, is waited for once this machine is ready, and gives StartAt in Unix seconds.
-	StartFile string
-	// Meet, unless empty, is the host and port at which the machines agree on StartAt once all are ready.
-	// They also meet there before the preload, and again when their last reads have ended, but no later than MeetWithin after the last event.
+	// Meet is the host and port of the machine that keeps them all in step. They wait for each
+	// other's last reads, but no longer than MeetWithin after the last event.
 	Meet       string
 	MeetWithin time.Duration
+	// PlayOn plays to the end even if the network collapses.
+	PlayOn bool
 	// RealTime has the player and the links run ahead of the boxes whenever they wake.
 	RealTime bool
-	// ProfileBoxes are profiled at each moment of ProfileAt.
+	// ProfileBoxes are profiled at each moment of ProfileAt, in a long preload, and at a collapse.
 	ProfileBoxes []string
 	ProfileAt    []time.Duration
 	Progress     io.Writer
@@ -73,6 +73,7 @@ type session struct {
 	Options
 	workload    *workload.Workload
 	share       *devnet.Share
+	meeting     *meeting.Meeting // nil unless the run spans machines
 	scratch     string
 	certificate *system.Certificate // nil unless the riders use TLS
 	system      system.System
@@ -115,7 +116,11 @@ func Run(ctx context.Context, o Options) (*figures.Report, error) {
 		return nil, err
 	}
 	defer s.clearUp(ctx) // last, since it can take a minute and the report shouldn't wait
-	err = s.record(ctx)
+	if s.spans() {
+		err = s.recordInStep(ctx)
+	} else {
+		err = s.record(ctx)
+	}
 	if ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	} else if err != nil || s.spans() {
@@ -157,6 +162,18 @@ func (s *session) clearUp(ctx context.Context) {
 	removeScratch(s.scratch)
 }
 
+// recordInStep is record, on a machine that is one of several.
+func (s *session) recordInStep(ctx context.Context) error {
+	ctx, leave, err := s.joinMeeting(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.record(ctx)
+	err = cmp.Or(context.Cause(ctx), err)
+	leave(err)
+	return err
+}
+
 // record runs the system, and leaves none of its processes.
 func (s *session) record(ctx context.Context) (err error) {
 	s.files, err = createFiles(s.Out, s.spans())
@@ -175,21 +192,12 @@ func (s *session) record(ctx context.Context) (err error) {
 	// The system outlives ctx, so that an interrupted run is closed in the usual order.
 	alive, release := context.WithCancel(context.WithoutCancel(ctx))
 	defer release()
-	starting := ctx
-	if s.spans() && s.StartFile == "" && s.Meet == "" {
-		var cancel context.CancelFunc
-		starting, cancel = context.WithDeadline(ctx, s.StartAt)
-		defer cancel()
-	}
-	started := context.AfterFunc(starting, release)
+	started := context.AfterFunc(ctx, release)
 	s.system, err = s.Start(alive, system.Config{Workload: s.workload, Dir: filepath.Join(s.scratch, "system"), Binary: s.Binary,
 		Packets: s.Packets, OriginMbit: s.OriginMbit, IdleAfter: s.IdleAfter, Share: s.share, Certificate: s.certificate})
 	started()
 	if err != nil {
 		s.system = nil
-		if starting.Err() == context.DeadlineExceeded {
-			err = errors.New("the network had not formed by --start-at: is every machine in the plan running?")
-		}
 		return fmt.Errorf("starting %s: %w", s.System, err)
 	}
 	defer func() {
@@ -273,17 +281,15 @@ func (s *session) play(ctx context.Context) error {
 	s.say("playing")
 
 	s.clients.Warm(ctx)
-	start := time.Now().Add(headStart)
-	s.timeline.Started = start
-	if s.spans() {
-		if err := s.inTime(headStart); err != nil {
-			return err
-		}
-		start = time.Now().Add(time.Until(s.StartAt)) // on the monotonic clock
-		s.timeline.Started = s.StartAt
+	start, err := s.agreeStart(ctx)
+	if err != nil {
+		return err
 	}
 	s.startAt(start)
 	s.stageBegan = start
+	if s.spans() {
+		p.MissedUntil = s.clock()
+	}
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	background.Go(func() { s.auditor.Watch(watching) })
@@ -292,7 +298,12 @@ func (s *session) play(ctx context.Context) error {
 	relax := s.keepPrompt(ctx)
 	allThreads := s.limitThreads()
 	queuedBefore := queueing()
-	err := cmp.Or(p.Play(ctx), injector.Wait())
+	playing, stopPlaying := context.WithCancel(ctx)
+	collapse := make(chan string, 1)
+	go func() { collapse <- s.stopAtCollapse(playing, p) }()
+	err = cmp.Or(p.Play(ctx), injector.Wait())
+	stopPlaying()
+	collapsed := <-collapse
 	queued := queueing()
 	relax()
 	allThreads()
@@ -305,6 +316,11 @@ func (s *session) play(ctx context.Context) error {
 	s.finished("playing")
 	s.saveCounters(ctx, countersBefore)
 	s.noteStrains()
+	s.noteMissed(p)
+	if collapsed != "" {
+		s.abandon(ctx, collapsed)
+		return nil
+	}
 	if s.Riders == history.H2 {
 		s.noteRiders(queueingStrains(queuedBefore, queued))
 	}

@@ -3,28 +3,15 @@ package run
 import (
 	"context"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"harborline.example/tidewater/internal/sys/sleep"
-	"harborline.example/tidewater/lab/bench/span"
+	"harborline.example/tidewater/internal/devnet/links"
+	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/meeting"
+	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/system"
-)
-
-// The machines of one run have no barrier but the clock. These times count back from the common start.
-const (
-	// preloadedBy is when every machine's share must be published, so that every box can hear of it.
-	preloadedBy = 10 * time.Second
-	// meetingSlack is for the start time to reach every machine.
-	meetingSlack = 3 * time.Second
-	// restingBy is when the disks are audited and flushed, and the caps go on.
-	restingBy = 8 * time.Second
-	// flushedBy leaves time to put the caps on, and to open the clients' connections.
-	flushedBy = 5 * time.Second
 )
 
 // spans reports whether this is one of several machines.
@@ -61,94 +48,100 @@ func (s *session) runningBoxes() []system.Box {
 	return slices.DeleteFunc(s.localBoxes(), func(box system.Box) bool { return !s.state.Running(box.Name) })
 }
 
-// awaitOthers stands in for knowing that the other machines have finished their preloads. Any that has not gives up.
-func (s *session) awaitOthers(ctx context.Context) error {
-	if err := s.learnStart(ctx); err != nil {
-		return err
-	} else if err := s.inTime(preloadedBy); err != nil {
-		return err
+// joinMeeting has this machine report to the run's chair. The context that it returns ends if the
+// run is called off.
+func (s *session) joinMeeting(ctx context.Context) (_ context.Context, leave func(error), err error) {
+	publishes := map[string]bool{}
+	for box, place := range s.share.Places {
+		publishes[place.Host] = publishes[place.Host] || slices.Contains(s.workload.Trusted, box)
 	}
-	s.say("ready with %.0f s to spare", (time.Until(s.StartAt) - preloadedBy).Seconds())
-	sleep.For(ctx, time.Until(s.StartAt)-restingBy)
-	return ctx.Err()
+	s.meeting, err = meeting.Join(meeting.Config{Addr: s.Meet, Host: s.Host, Publishes: publishes})
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() { cancel(s.meeting.Await(ctx, func(meeting.News) bool { return false })) }()
+	return ctx, func(failure error) {
+		s.meeting.Leave(failure)
+		cancel(nil)
+	}, nil
+}
+
+// reach waits for the other machines, if there are any.
+func (s *session) reach(ctx context.Context, stage meeting.Stage, what string) error {
+	if !s.spans() {
+		return nil
+	}
+	s.say("waiting for the slowest %s", what)
+	defer s.finished("waiting for the slowest " + what)
+	return s.meeting.Reach(ctx, stage)
 }
 
 // awaitOthersStart holds the preload back until every machine's boxes are ready. A slow machine's
 // would otherwise have to join while the ledger grows faster than they can follow it.
 func (s *session) awaitOthersStart(ctx context.Context) error {
-	if s.Meet == "" {
-		return nil
-	}
-	s.say("waiting for the other machines to start")
-	_, err := span.Meet(ctx, s.Meet, s.share, 0)
-	s.finished("waiting for the slowest start")
-	return err
+	return s.reach(ctx, meeting.Joined, "start")
 }
 
-func (s *session) learnStart(ctx context.Context) (err error) {
-	if s.Meet == "" {
-		return s.awaitStartFile(ctx)
+// agreeStart returns when the clock starts. That may have passed, if this machine is late.
+func (s *session) agreeStart(ctx context.Context) (time.Time, error) {
+	if !s.spans() {
+		s.timeline.Started = time.Now().Add(headStart)
+		return s.timeline.Started, nil
 	}
-	// The disk is flushed first, since the time that the meeting leaves for that may not be enough.
-	err = flush(s.scratch)
-	if err != nil {
-		return err
-	}
-	s.say("waiting for the other machines at %s", s.Meet)
-	s.StartAt, err = span.Meet(ctx, s.Meet, s.share, preloadedBy+meetingSlack)
-	return err
+	err := s.reach(ctx, meeting.Ready, "flush")
+	s.timeline.Started = s.meeting.News().Start
+	return time.Now().Add(time.Until(s.timeline.Started)), err // on the monotonic clock
 }
 
 // awaitOthersReads keeps this machine's boxes up while another may still be reading from them.
 // Otherwise one slow read at the end would find the network gone, and the system would be blamed.
 func (s *session) awaitOthersReads(ctx context.Context, lastDue time.Duration) {
-	if s.Meet == "" {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, lastDue+s.MeetWithin-s.clock())
 	defer cancel()
-	_, err := span.Meet(ctx, s.Meet, s.share, 0)
+	err := s.meeting.Reach(ctx, meeting.Played)
 	if err != nil {
 		s.say("not every machine finished in time: %v", err)
 	}
 }
 
-// awaitStartFile lets whoever runs the machines choose the start once all are ready, and not guess it beforehand.
-func (s *session) awaitStartFile(ctx context.Context) error {
-	if s.StartFile == "" {
-		return nil
+// stopAtCollapse takes profiles and stops the player, once the chair finds that the network has
+// collapsed. It returns why, or nothing if ctx ends first.
+func (s *session) stopAtCollapse(ctx context.Context, p *player.Player) string {
+	if !s.spans() || s.PlayOn {
+		return ""
 	}
-	s.say("waiting for a start time in %s", s.StartFile)
-	for ; ctx.Err() == nil; sleep.For(ctx, auditPoll) {
-		text, _ := os.ReadFile(s.StartFile) // it is missing or empty until then
-		if seconds, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			s.StartAt = time.Unix(seconds, 0)
-			return nil
-		}
+	err := s.meeting.Await(ctx, func(news meeting.News) bool { return news.Collapsed != "" })
+	if err != nil || p.IsStopped() { // after the last event, only the worst reads are left to end
+		return ""
 	}
-	return ctx.Err()
+	why := fmt.Sprintf("at %.0f s: %s", s.clock().Seconds(), s.meeting.News().Collapsed)
+	s.say("the network has collapsed, %s", why)
+	s.profileAll(ctx, "collapse")
+	if !p.Stop() {
+		return ""
+	}
+	return why
 }
 
-// flushInTime flushes the disk, but doesn't let that make one machine of several miss the start:
-// it waits for whatever anyone else has written there too.
-func (s *session) flushInTime() error {
-	if !s.spans() {
-		return flush(s.scratch)
+// tellChair passes on the load of the last sample, and takes what the others leave of shared uplinks.
+func (s *session) tellChair(p *player.Player, sample history.Sample) {
+	seconds := (sample.ToMs - sample.FromMs) / 1000
+	fabric, isRelay := s.system.Links().(*links.Fabric)
+	if !s.spans() || !isRelay || seconds < sampleEvery.Seconds()/10 {
+		return
 	}
-	flushed := make(chan error, 1)
-	go func() { flushed <- flush(s.scratch) }()
-	select {
-	case err := <-flushed:
-		return err
-	case <-time.After(time.Until(s.StartAt) - flushedBy):
-		s.say("the disk is still being flushed, which may slow the start of the run")
-		return nil
+	uplinks := map[string]meeting.Flow{}
+	for _, site := range fabric.SplitSites() {
+		uplinks[site] = meeting.Flow{In: float64(sample.In[site]) / seconds, Out: float64(sample.Out[site]) / seconds}
 	}
-}
-
-func (s *session) inTime(margin time.Duration) error {
-	if late := margin - time.Until(s.StartAt); late > 0 {
-		return fmt.Errorf("this machine was ready %.1f s too late for --start-at", late.Seconds())
+	s.meeting.Tell(meeting.Counts{
+		Reads:        p.LiveReads.Load(),
+		Tries:        p.LiveTries.Load(),
+		Publishes:    p.LivePublishes.Load(),
+		Acknowledged: p.Acknowledged.Load(),
+	}, uplinks)
+	for site, others := range s.meeting.News().OthersUplinks {
+		_ = fabric.SetUsedElsewhere(site, others.In, others.Out) // Err reports a relay that has stopped
 	}
-	return nil
 }

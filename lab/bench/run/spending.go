@@ -4,8 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
+	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/lab/bench/history"
 	"harborline.example/tidewater/lab/bench/system"
 	"harborline.example/tidewater/lab/bench/usage"
@@ -46,7 +49,7 @@ func (a *accountant) charge(from, to time.Duration, used usage.Reading, dials ma
 		}
 		use, begun := a.open[box]
 		if !begun {
-			use = history.BoxUse{From: from.Round(time.Millisecond), Box: box}
+			use = history.BoxUse{From: from.Round(time.Millisecond), Box: box, Trusted: slices.Contains(a.workload.Trusted, box)}
 		}
 		use.To = to.Round(time.Millisecond)
 		use.CPU += process.CPU
@@ -67,12 +70,23 @@ func (a *accountant) closeStep() {
 
 // An account is a box's own counts since it started.
 type account struct {
-	at                              time.Duration
-	messages, handshakes, sentBytes float64
+	at                                     time.Duration
+	messages, handshakes, sentBytes, leads float64
+	kinds                                  map[peer.Kind]float64
 }
 
 func accountOf(at time.Duration, series map[string]float64) account {
+	kinds := map[peer.Kind]float64{}
+	for name, value := range series {
+		label, found := strings.CutPrefix(name, `tidewater_peer_kind_messages_total{kind="`)
+		kind, err := strconv.ParseUint(strings.TrimSuffix(label, `"}`), 10, 8)
+		if found && err == nil {
+			kinds[peer.Kind(kind)] = value
+		}
+	}
 	return account{
+		kinds:      kinds,
+		leads:      series["tidewater_ledger_leads_total"],
 		at:         at,
 		messages:   series["tidewater_peer_messages_total"],
 		handshakes: series["tidewater_peer_handshakes_total"],
@@ -95,6 +109,7 @@ func (a *accountant) write(ctx context.Context, before metrics) {
 				use = counted(use, last[use.Box], now)
 				use.Suspects = int64(series["tidewater_peers_suspect"])
 				use.Leader = series["tidewater_ledger_leader"] == 1
+				use.Voter = series["tidewater_ledger_voter"] == 1
 				last[use.Box] = now
 			}
 			a.files.boxes.Write(use)
@@ -112,5 +127,12 @@ func counted(use history.BoxUse, was, now account) history.BoxUse {
 	use.Messages = int64(now.messages - was.messages)
 	use.Handshakes = int64(now.handshakes - was.handshakes)
 	use.SentKB = int64(now.sentBytes-was.sentBytes) / 1000
+	use.Leads = int64(max(0, now.leads-was.leads))
+	use.Kinds = map[peer.Kind]int64{}
+	for kind, sent := range now.kinds {
+		if sent > was.kinds[kind] {
+			use.Kinds[kind] = int64(sent - was.kinds[kind])
+		}
+	}
 	return use
 }

@@ -14,15 +14,26 @@ type hand struct {
 	load  load
 }
 
+// peakOn is a load's peak for each core of a host.
+func (l load) peakOn(cores float64) float64 { return l.peak() / cores }
+
+func total(cores []float64) (sum float64) {
+	for _, c := range cores {
+		sum += c
+	}
+	return sum
+}
+
 func (h hand) with(other hand) hand {
 	return hand{slices.Concat(h.boxes, other.boxes), h.load.plus(other.load)}
 }
 
-// deal gives each host about as much load, at its peak, as the next, and no more than mostBoxes. Together they must have room for all.
+// deal gives each host about as much load for each of its cores, at its peak, as the next, and no more than mostBoxes. Together they must have room for all.
 //
 // If the workload kills a host's share of the boxes at one instant, or more, those boxes
 // get hosts to themselves, so that it is whole machines that fail.
-func deal(sites []workload.Site, x expectation, hosts, mostBoxes int) []hand {
+func deal(sites []workload.Site, x expectation, cores []float64, mostBoxes int) []hand {
+	hosts := len(cores)
 	var failing, others []hand
 	for _, site := range sites {
 		var down, up hand
@@ -46,18 +57,18 @@ func deal(sites []workload.Site, x expectation, hosts, mostBoxes int) []hand {
 		for i := range others {
 			others[i] = others[i].with(failing[i])
 		}
-		return level(others, x, hosts, mostBoxes)
+		return level(others, x, cores, mostBoxes)
 	}
-	hands := level(others, x, hosts-apart, mostBoxes)
+	hands := level(others, x, cores[:hosts-apart], mostBoxes)
 	// A failing host is busiest when all its boxes start, so making room for a heal on one would only crowd another.
 	x.heals = nil
-	return append(hands, level(failing, x, apart, mostBoxes)...)
+	return append(hands, level(failing, x, cores[hosts-apart:], mostBoxes)...)
 }
 
 // level deals out sites, the heaviest first, each to the host whose peak would then be lowest. It
-// splits only a site that is more than a host's share, or fits on none, since a split site's uplink is divided too.
-func level(sites []hand, x expectation, hosts, mostBoxes int) []hand {
-	share := join(sites).load.peak() / float64(hosts)
+// splits only a site that is more than a host's share, or fits on none, since its own traffic then crosses machines.
+func level(sites []hand, x expectation, cores []float64, mostBoxes int) []hand {
+	share := join(sites).load.peak() / float64(len(cores))
 	var pieces []hand
 	for _, site := range sites {
 		if site.load.peak() <= share {
@@ -81,14 +92,14 @@ func level(sites []hand, x expectation, hosts, mostBoxes int) []hand {
 		pieces[i] = x.withHeals(piece)
 	}
 	slices.SortStableFunc(pieces, func(a, b hand) int { return cmp.Compare(b.load.peak(), a.load.peak()) })
-	hands := make([]hand, hosts)
+	hands := make([]hand, len(cores))
 	for _, piece := range pieces {
-		best, fits := lightestWith(piece, hands, mostBoxes)
+		best, fits := lightestWith(piece, hands, cores, mostBoxes)
 		for !fits {
 			room := mostBoxes - len(hands[best].boxes)
 			hands[best] = hands[best].with(x.handOf(piece.boxes[:room]))
 			piece = x.handOf(piece.boxes[room:])
-			best, fits = lightestWith(piece, hands, mostBoxes)
+			best, fits = lightestWith(piece, hands, cores, mostBoxes)
 		}
 		hands[best] = hands[best].with(piece)
 	}
@@ -96,10 +107,10 @@ func level(sites []hand, x expectation, hosts, mostBoxes int) []hand {
 }
 
 // lightestWith finds the hand whose peak would be lowest with a piece. If it fits in none, it finds the one with the fewest boxes.
-func lightestWith(piece hand, hands []hand, mostBoxes int) (best int, fits bool) {
+func lightestWith(piece hand, hands []hand, cores []float64, mostBoxes int) (best int, fits bool) {
 	lowest := math.Inf(1)
 	for i, h := range hands {
-		peak := h.load.plus(piece.load).peak()
+		peak := h.load.plus(piece.load).peakOn(cores[i])
 		if len(h.boxes)+len(piece.boxes) <= mostBoxes && peak < lowest {
 			best = i
 			lowest = peak
@@ -118,10 +129,13 @@ func join(hands []hand) (all hand) {
 	return all
 }
 
-// unevenness is the busiest hand's peak, as a multiple of an equal share of the whole network's.
-func unevenness(hands []hand) (busiest float64) {
-	for _, h := range hands {
-		busiest = max(busiest, h.load.peak())
+// A Forecast is the share of their cores that the hosts should use, each at its own peak.
+type Forecast struct{ Mean, Busiest float64 }
+
+func forecast(hands []hand, cores []float64) (f Forecast) {
+	for i, h := range hands {
+		f.Busiest = max(f.Busiest, h.load.peakOn(cores[i])/costPerCore)
+		f.Mean += h.load.peakOn(total(cores)) / costPerCore
 	}
-	return busiest * float64(len(hands)) / join(hands).load.peak()
+	return f
 }

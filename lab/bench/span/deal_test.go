@@ -40,10 +40,21 @@ func town(t *testing.T, hubRate int, faults ...workload.Event) ([]workload.Site,
 	return w.Sites, x
 }
 
+// equal is so many hosts of one core.
+func equal(hosts int) []float64 { return slices.Repeat([]float64{1}, hosts) }
+
+func TestAHostThatIsThriceAsFastGetsThriceTheBoxes(t *testing.T) {
+	sites, x := town(t, 50)
+	hands := deal(sites, x, []float64{1, 3}, 1000)
+	if slow := len(hands[0].boxes); slow < 26 || slow > 34 {
+		t.Errorf("the slow host has %d of the 120 boxes", slow)
+	}
+}
+
 func TestABusySiteIsSpreadOutAndQuietOnesStayWhole(t *testing.T) {
 	sites, x := town(t, 500)
-	hands := deal(sites, x, 10, 1000)
-	if busiest := unevenness(hands); busiest > 1.25 {
+	hands := deal(sites, x, equal(10), 1000)
+	if busiest := forecast(hands, equal(10)).Busiest * 10 * costPerCore / join(hands).load.peak(); busiest > 1.25 {
 		t.Errorf("the busiest host has %.2f times the mean load", busiest)
 	}
 	hostsOf := map[string]map[int]bool{}
@@ -79,7 +90,7 @@ func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
 	}
 	sites, x := town(t, 50, kills...)
 	failing := 0
-	for _, h := range deal(sites, x, 10, 1000) {
+	for _, h := range deal(sites, x, equal(10), 1000) {
 		spared := slices.DeleteFunc(slices.Clone(h.boxes), func(box string) bool { return slices.Contains(x.outage, box) })
 		if len(spared) == 0 {
 			failing++
@@ -95,7 +106,7 @@ func TestBoxesThatAreKilledTogetherHaveHostsToThemselves(t *testing.T) {
 func TestASiteThatIsCutOffStaysWholeAndHasRoomToCatchUp(t *testing.T) {
 	cut := workload.Event{Op: workload.Cut, Arg: "station3+station4"}
 	sites, x := town(t, 50, cut, workload.Event{Op: workload.Heal})
-	for _, h := range deal(sites, x, 10, 1000) {
+	for _, h := range deal(sites, x, equal(10), 1000) {
 		for _, site := range cut.Sites() {
 			if slices.Contains(h.boxes, site+"-0") && (len(h.boxes) > 8 || !slices.Contains(h.boxes, site+"-3")) {
 				t.Errorf("%s-0 is on a host with %v, want all of its site, and 8 boxes at most where the mean is 12", site, h.boxes)
@@ -112,12 +123,12 @@ func TestNoHostIsDealtMoreBoxesThanItsDiskHolds(t *testing.T) {
 			x.loads[box] = load{100 / float64(site.Boxes)}
 		}
 	}
-	on := Hosts{Names: []string{"x", "y", "z"}, DiskGB: 4.5}
+	on := Hosts{Machines: make([]Machine, 3), DiskGB: 4.5}
 	most, err := on.mostBoxes(sites)
 	if err != nil {
 		t.Fatal(err)
 	}
-	hands := deal(sites, x, len(on.Names), most)
+	hands := deal(sites, x, equal(3), most)
 	for _, h := range hands {
 		if len(h.boxes) != 4 {
 			t.Errorf("a host with room for four has %v", h.boxes)

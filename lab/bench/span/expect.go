@@ -17,6 +17,11 @@ const (
 	siteCost = 220
 	// siteReadCost is for each read anywhere in the site, and shared likewise, since any box may lead or carry it.
 	siteReadCost = 1.5
+	// trustedCost is added for a box that may vote, and keeps copies. putCost is for each publish a second.
+	trustedCost = 500
+	putCost     = 20
+	// costPerCore is what one core carries, with the lab's own work and the kernel's.
+	costPerCore = 1900
 	// healCost is what a box that was cut off spends just after the heal, on top of its usual load and as a multiple of it.
 	// It has the ledger to catch up with, its connections to open and its held reads to answer: see journal/four-thousand.md.
 	healCost = 2
@@ -77,6 +82,7 @@ func (x expectation) handOf(boxes []string) (h hand) {
 func expect(w *workload.Workload, sample int) (expectation, error) {
 	next := map[string]string{}
 	requests := map[string]load{}
+	puts := map[string]float64{}
 	for _, site := range w.Sites {
 		for i := range site.Boxes {
 			next[site.Box(i)] = site.Box((i + 1) % site.Boxes)
@@ -115,6 +121,10 @@ func expect(w *workload.Workload, sample int) (expectation, error) {
 			box = next[box]
 		}
 		windows = int(e.At/window) + 1
+		if e.Op == workload.Put {
+			puts[box]++
+			continue
+		}
 		if len(requests[box]) < windows {
 			requests[box] = requests[box].plus(make(load, windows))
 		}
@@ -130,6 +140,10 @@ func expect(w *workload.Workload, sample int) (expectation, error) {
 		}
 		for _, box := range site.BoxNames() {
 			x.loads[box] = shared.plus(requests[box])
+			if slices.Contains(w.Trusted, box) {
+				cost := trustedCost + putCost*puts[box]/(float64(windows)*window.Seconds())
+				x.loads[box] = x.loads[box].plus(slices.Repeat(load{cost}, windows))
+			}
 		}
 	}
 	return x, nil

@@ -23,6 +23,7 @@ import (
 const (
 	inventoryFile   = "inventory.csv"
 	inventoryHeader = "box,host,port"
+	trustedFile     = "trusted.txt"
 	authorityDir    = "credentials"
 	sharesDir       = "shares"
 )
@@ -33,7 +34,7 @@ const boxesPerPortRange = 1000
 
 // Hosts are the machines of a plan.
 type Hosts struct {
-	Names     []string
+	Machines  []Machine
 	FirstPort int
 	// DiskGB, unless zero, is the room that each has for its boxes' object bytes.
 	DiskGB float64
@@ -51,34 +52,39 @@ func (h Hosts) mostBoxes(sites []workload.Site) (int, error) {
 		return boxes, nil
 	}
 	most := int(min(float64(boxes), 1000*h.DiskGB/largestMB))
-	if most*len(h.Names) < boxes {
-		return 0, fmt.Errorf("%d hosts of %g GB have no room for %d boxes of %g MB", len(h.Names), h.DiskGB, boxes, largestMB)
+	if most*len(h.Machines) < boxes {
+		return 0, fmt.Errorf("%d hosts of %g GB have no room for %d boxes of %g MB", len(h.Machines), h.DiskGB, boxes, largestMB)
 	}
 	return most, nil
 }
 
 // WritePlan deals the workload's boxes out to the hosts, and makes the network's credentials.
-// It returns the busiest host's expected load, as a multiple of the mean. The workload has one read in sample.
-func WritePlan(dir string, w *workload.Workload, sample int, on Hosts) (busiest float64, err error) {
-	hosts := on.Names
+// The workload has one read in sample.
+func WritePlan(dir string, w *workload.Workload, sample int, on Hosts) (Forecast, error) {
+	var hosts []string
+	var cores []float64
+	for _, m := range on.Machines {
+		hosts = append(hosts, m.Name)
+		cores = append(cores, m.Cores)
+	}
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
-		return 0, errors.New("a plan needs one or more hosts, all different")
+		return Forecast{}, errors.New("a plan needs one or more hosts, all different")
 	}
 	mostBoxes, err := on.mostBoxes(w.Sites)
 	if err != nil {
-		return 0, err
+		return Forecast{}, err
 	}
 	expected, err := expect(w, sample)
 	if err != nil {
-		return 0, err
+		return Forecast{}, err
 	}
-	hands := deal(w.Sites, expected, len(hosts), mostBoxes)
+	hands := deal(w.Sites, expected, cores, mostBoxes)
 	rows := [][]string{strings.Split(inventoryHeader, ",")}
 	places := map[string]devnet.Place{}
 	hostOf := map[string]string{}
 	for i, hand := range hands {
 		if len(hand.boxes) == 0 {
-			return 0, fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
+			return Forecast{}, fmt.Errorf("there are too few boxes for %d hosts", len(hosts))
 		}
 		for _, box := range hand.boxes {
 			places[box] = devnet.Place{Host: hosts[i], Port: on.FirstPort + len(places)%boxesPerPortRange*devnet.PortsPerBox}
@@ -94,8 +100,9 @@ func WritePlan(dir string, w *workload.Workload, sample int, on Hosts) (busiest 
 	if sample == 1 {
 		err = cmp.Or(err, w.WriteShares(filepath.Join(dir, sharesDir), hostOf))
 	}
-	return unevenness(hands), cmp.Or(err,
+	return forecast(hands, cores), cmp.Or(err,
 		os.WriteFile(filepath.Join(dir, inventoryFile), []byte(text.String()), 0o644),
+		os.WriteFile(filepath.Join(dir, trustedFile), []byte(strings.Join(w.Trusted, "\n")+"\n"), 0o644),
 		devnet.Found(credentials, first.Box(0), first.Name, places[first.Box(0)]))
 }
 

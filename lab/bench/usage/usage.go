@@ -194,6 +194,9 @@ func (m Machine) BusySince(earlier Machine) float64 {
 	return float64(m.busy-earlier.busy) / float64(max(1, m.total-earlier.total))
 }
 
+// MostStolen of a machine's time may go to others. Those that have lost a quarter have all saturated.
+const MostStolen = 0.1
+
 // StolenSince is the share in which a virtual machine's cores had work, and their host ran something else.
 func (m Machine) StolenSince(earlier Machine) float64 {
 	return float64(m.stolen-earlier.stolen) / float64(max(1, m.total-earlier.total))

@@ -2,19 +2,14 @@ package lab_test
 
 import (
 	"bufio"
-	"fmt"
 	"math"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
-	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -157,63 +152,14 @@ func TestAMalformedWorkloadIsRefusedWithItsLine(t *testing.T) {
 func TestFourMachinesPlayOneRun(t *testing.T) {
 	t.Parallel()
 	dir, requests := workload(t, 5000, map[int][]string{1000: {"kill,,dock-1,,"}, 2000: {"start,,dock-1,,", "cut,,,,mall"}, 3000: {"heal,,,,"}})
-	hosts := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"}
-	root := t.TempDir()
-	if probe, err := net.Listen("tcp", hosts[1]+":0"); err != nil {
-		t.Skip("loopback has only one address here")
-	} else {
-		probe.Close()
+	folders, machines := startMachines(t, dir, 4, "--linger", "15s")
+	for _, machine := range machines {
+		harness.Must(t, machine.Wait())
 	}
-	// The lease's first port is followed by more free ones than six boxes need.
-	lease, err := ports.Reserve(root, []string{"first"})
-	harness.Must(t, err)
-	defer lease.Close()
-	_, port, _ := net.SplitHostPort(lease.Addr("first"))
-	plan := filepath.Join(root, "plan")
-	hostsFile := filepath.Join(root, "hosts")
-	harness.Must(t, os.WriteFile(hostsFile, []byte(strings.Join(hosts, "\n")), 0o644))
-	exits(t, 0, "plan", dir, "--hosts", hostsFile, "--out", plan, "--first-port", port)
 
-	startFile := filepath.Join(root, "start")
-	var folders []string
-	var preparing, machines sync.WaitGroup
-	for _, host := range hosts {
-		folder := filepath.Join(root, host)
-		folders = append(folders, folder)
-		preparing.Add(1)
-		machines.Go(func() {
-			output := &awaiting{phrase: "waiting for a start time", said: sync.OnceFunc(preparing.Done)}
-			defer output.said() // or a machine that fails early would keep the others waiting
-			machine := lab(t, "run", dir, "--plan", plan, "--host", host, "--start-file", startFile, "--linger", "15s", "--out", folder)
-			machine.Stdout = output
-			machine.Stderr = output
-			if machine.Run() != nil {
-				t.Errorf("%s ended with %v:\n%s", host, machine.ProcessState, output.text)
-			}
-		})
-	}
-	preparing.Wait()
-	// The machines need ten seconds' notice.
-	harness.Must(t, os.WriteFile(startFile, fmt.Append(nil, time.Now().Add(15*time.Second).Unix()), 0o644))
-	machines.Wait()
-
-	out := filepath.Join(root, "whole")
+	out := filepath.Join(t.TempDir(), "whole")
 	exits(t, 2, slices.Concat([]string{"merge", dir, "--out", out}, folders[1:])...)
 	exits(t, 0, slices.Concat([]string{"merge", dir, "--out", out}, folders)...)
 	recompute(t, out, requests)
 	summedUpAgrees(t, dir, folders, out)
-}
-
-// An awaiting keeps a command's output, and calls said once that has a phrase in it.
-type awaiting struct {
-	phrase, text string
-	said         func()
-}
-
-func (a *awaiting) Write(p []byte) (int, error) {
-	a.text += string(p)
-	if strings.Contains(a.text, a.phrase) {
-		a.said()
-	}
-	return len(p), nil
 }

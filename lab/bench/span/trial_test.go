@@ -1,0 +1,28 @@
+package span
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestARobbedMachineIsNeverChosenHoweverFast(t *testing.T) {
+	machines, err := ParseMachines("robbed 0.3 20\nslow 0 4\n\nuntried\nfast 0.05 9\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	chosen, spare, err := Choose(machines, 2)
+	if got := fmt.Sprint(chosen, len(spare), err); got != "[slow 0.000 4.00 untried 0.000 8.00] 2 <nil>" {
+		t.Errorf("the choice was %s", got)
+	}
+	if _, _, err := Choose(machines, 4); err == nil {
+		t.Error("four machines were found among three sound ones")
+	}
+}
+
+func TestAHostsFileWithABadLineIsRefused(t *testing.T) {
+	for _, text := range []string{"a b", "a b c", "a 0 0", "a NaN 8", "a 0 8 9"} {
+		if _, err := ParseMachines(text); err == nil {
+			t.Errorf("%q was taken", text)
+		}
+	}
+}
