@@ -40,12 +40,17 @@ type Query struct {
 	Span func(object.Record) object.Span
 	// Encoding, if set, is the variant that the client prefers. Span must then be of all the bytes, or none.
 	Encoding object.Encoding
-	// StandsFor are names that the box lacks, and that this one is read in place of. News of any bears on the read.
+	// Host is the host name that the request came by, if any.
+	Host string
+	// IsResolved is set by a door that can resolve its request again, after an Outdated. Excerpt is
+	// what it has resolved it by, or nil for the box's own catalogue.
+	IsResolved bool
+	Excerpt    *object.Excerpt
+	// StandsFor are the other names that the door has looked at on the way to this one.
 	StandsFor []object.Name
-	// RestsOn are other names whose records in the box's catalogue have led to this one. A loan counts only as far as they are known to be unchanged.
+	// RestsOn are those that an origin's reader has. It goes by the box's own catalogue, so an
+	// excerpt counts only if they are unchanged.
 	RestsOn []object.Name
-	// ByOtherPath is set if a site has led to the name from a path that is not its own, as from a clean URL. A loan that HasRival then doesn't count.
-	ByOtherPath bool
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
 	// are of one version. An older version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool
@@ -76,13 +81,6 @@ type Spelling struct {
 	Name object.Name
 	// Path is escaped, and begins after the bucket. Query has none of the box's own parameters.
 	Path, Query string
-}
-
-// A PublishedError refuses a read, one of whose StandsFor has been published since the box last heard. That name can be read in its place.
-type PublishedError struct{ Name object.Name }
-
-func (e *PublishedError) Error() string {
-	return string(e.Name) + " has just been published; try again"
 }
 
 // An Interim sends a client a sign of life ahead of its answer. It is called on another goroutine, but only while Open is running.

@@ -15,8 +15,6 @@ const hostConfirmWait = 1500 * time.Millisecond
 type Hosts interface {
 	// BucketAt finds the bucket that has a host name, which must be in lower case and without a port.
 	BucketAt(host string) (name string, ok bool)
-	// LacksHost reports whether the box has been told that a bucket got a host name, and has yet to catch up with that.
-	LacksHost(host string) bool
 	// Confirm returns once the box has everything that was committed before the call, or enough holds, or with ctx's error.
 	Confirm(ctx context.Context, enough func() bool) error
 }
@@ -40,26 +38,21 @@ func CheckHost(hosts Hosts, header, bucket string) error {
 	if owner == "" || owner == bucket {
 		return nil
 	}
+	return ErrForeign(bucket)
+}
+
+// ErrForeign refuses a path that names a bucket at another's host name.
+func ErrForeign(bucket string) error {
 	return object.Refuse(object.NotFound, "this host name serves only its own bucket; ask for bucket %q at another", bucket)
 }
 
 var errHostUnsure = object.Refuse(object.NotNow, "this host name was another bucket's, and this box can't tell whether it still is; try again, or try another box")
 
-var errHostIsNew = object.Refuse(object.NotNow, "this host name has been given to a bucket, and this box has yet to catch up with that; try again, or try another box")
-
-// CheckHostIsKnown refuses a read at a host name that the box knows it lacks. The box may learn that as it reads, so call it afterwards.
-func CheckHostIsKnown(hosts Hosts, header string) error {
-	if hosts.LacksHost(HostIn(header)) {
-		return errHostIsNew
-	}
-	return nil
-}
-
 // ConfirmHost is CheckHost for a read. It makes sure before it gives a 404, since the host name may have been freed or
 // moved, and the client been served there by another box.
 func ConfirmHost(ctx context.Context, hosts Hosts, header, bucket string) error {
 	if CheckHost(hosts, header, bucket) == nil {
-		return CheckHostIsKnown(hosts, header)
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, hostConfirmWait)
 	defer cancel()

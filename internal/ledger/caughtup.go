@@ -54,9 +54,9 @@ func (l *Ledger) Regained(ctx context.Context) error {
 	return nil
 }
 
-// owed is how far the catalogue must get before the box knows all that it did before this start, by its entries or by loans.
+// owed is how far the catalogue must get before the box knows all that it did before this start.
 func (l *Ledger) owed() object.Version {
-	return max(l.replica.Reached(), l.replica.Noted(), l.loans.LostUpTo())
+	return max(l.replica.Reached(), l.replica.Noted())
 }
 
 // hasHeardOfMore reports whether some box in reach says that it has entries which this one lacks.
@@ -67,6 +67,7 @@ func (l *Ledger) review(ctx context.Context) {
 	var wasWrong, wasFailing bool
 	for sleep.Tick(ctx, reviewEvery) {
 		l.seekFormed()
+		l.excerpts.Review(l.Advertised())
 		ahead := l.clockError()
 		if ahead != 0 && !wasWrong {
 			l.config.Log.Error("this box's clock is wrong, so it goes by the voters' time", "ahead_by", ahead, "voters_time", l.Now().UTC())

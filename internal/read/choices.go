@@ -2,6 +2,7 @@ package read
 
 import (
 	"iter"
+	"slices"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -57,6 +58,9 @@ func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole 
 		if !ok {
 			return false // it has just been erased
 		}
+	}
+	if s.excerpt != nil {
+		c.needs.Also = slices.Clone(c.needs.Record.Holders) // the box may not know where it has moved to
 	}
 	c.way = w
 	c.version = rec.Version

@@ -67,8 +67,7 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 }
 
 func mayPass(err error) bool {
-	_, isPublished := errors.AsType[*api.PublishedError](err)
-	return err != nil && object.AsRefusal(err).Reason == object.NotNow && !isPublished
+	return err != nil && object.AsRefusal(err).Reason == object.NotNow && api.AsOutdated(err) == nil
 }
 
 // A need is what must happen before a held read is worth another try. The zero value is nothing.

@@ -2,11 +2,9 @@
 package read
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,13 +48,11 @@ type Catalog interface {
 	Rejoined() time.Time
 	// Advertised is the furthest position that another box has lately offered.
 	Advertised() object.Version
-	// Opinion is what a trusted box has lately said of a name. Calling it has one asked.
-	Opinion(object.Name) object.Opinion
-	// Loan is the name's record, if that box has lent it, or nil.
-	Loan(object.Name) *object.Loan
-	// Keep makes a loan last until the catalogue has got as far, and Kept gives those of a name, newest first.
-	Keep(object.Name, *object.Loan) error
-	Kept(object.Name) ([]object.Loan, error)
+	// Excerpt is the last that a trusted box has sent about a topic, or nil. It does not block.
+	Excerpt(object.Topic, object.Urgency) *object.Excerpt
+	// Terms and Bucket are the box's own settings.
+	Terms(object.Topic) object.Terms
+	Bucket(name string) object.Bucket
 	// Awake is how long the box has been running without a pause.
 	Awake() time.Duration
 	Confirm(ctx context.Context, enough func() bool) error
@@ -136,13 +132,13 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
-		e.LagSigns = r.lagSigns(q, version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
+		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
 	choices := seeker{Reader: r, began: began}
 	defer choices.recallScout()
 	for {
-		if err := choices.recall(q, e.Fresh); err != nil {
+		if err := choices.chooseView(q, &e); err != nil {
 			return err
 		}
 		e.LinkPatience = r.Locator.Patience()
@@ -153,6 +149,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 				newest, _ := choices.known.Newest(q.Name)
 				absence.Stale = absence.Stale || r.Catalog.IsUnconfirmed(newest.Version)
 			}
+			step.Position = min(step.Position, r.Catalog.Position()) // news is what moves the box's own
 			return refusal(step, choices.finding.Silent)
 		case version.Serve:
 			if missed, err := choices.answer(ctx, q, answer, &step, &e); !missed {
@@ -172,19 +169,13 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.Asked = true
 			e.Confirmed = r.confirm(ctx, q.Name)
 		case version.Await:
-			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
-				return err
-			}
 			r.catchUp(ctx, step, e.TimeLeft())
 		case version.Wait:
-			if answered, err := choices.borrow(ctx, q, answer, &e); answered {
-				return err
-			}
-			if err := r.wait(ctx, step.Position); err != nil {
+			if err := r.wait(ctx, min(step.Position, r.Catalog.Position())); err != nil {
 				return err
 			}
 			e.Fresh = r.Catalog.Fresh(ctx)
-			e.LagSigns = r.lagSigns(q, e.LagSigns)
+			e.LagSigns = r.lagSigns(e.LagSigns)
 		}
 		if ctx.Err() != nil {
 			return object.Refuse(object.NotNow, "the read was called off")
@@ -201,7 +192,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *version.Step, e *version.Evidence) (missed bool, err error) {
 	a.Record = step.Record
 	a.Stale = step.Stale || q.Version == 0 && s.Catalog.IsUnconfirmed(step.Record.Version)
-	a.Private = len(s.kept) > 0 && s.kept[0].Private
+	a.Private = s.excerpt != nil && s.excerpt.IsPrivate(q.Name)
 	var c choice
 	err = locate.ErrUnreachable
 	if s.choose(&c, q, step) {
@@ -278,26 +269,12 @@ func (r *Reader) age(t time.Time) version.Age {
 }
 
 // lagSigns brings d up to date. A read waits only for what had been heard of when it began, or it might never catch up.
-func (r *Reader) lagSigns(q *api.Query, d version.LagSigns) version.LagSigns {
+func (r *Reader) lagSigns(d version.LagSigns) version.LagSigns {
 	d.Advertised = min(d.Advertised, r.Catalog.Advertised())
 	d.JustRejoined = time.Since(r.Catalog.Rejoined()) < version.RejoinGrace
 	d.Starved = r.Clock.Starved()
 	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
-	if d.MayBeInReach(r.Catalog.Position()) {
-		d.Opinion = cmp.Or(r.opinion(q), d.Opinion)
-	}
 	return d
-}
-
-// opinion is a trusted box's on all the names that bear on a read.
-func (r *Reader) opinion(q *api.Query) object.Opinion {
-	opinion := r.Catalog.Opinion(q.Name)
-	for _, name := range slices.Concat(q.StandsFor, q.RestsOn) {
-		if other := r.Catalog.Opinion(name); opinion == object.Unchanged || other == object.Changed {
-			opinion = other
-		}
-	}
-	return opinion
 }
 
 // wait holds a read at a box that is behind, unless the box is flooded. It returns when the ledger

@@ -42,7 +42,7 @@ func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Reco
 	newest := *rec
 	ctx, callOff := context.WithCancel(ctx)
 	ahead := &scout{from: rec.Version, callOff: callOff, missed: make(chan struct{}), done: make(chan struct{})}
-	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, kept: s.kept, scout: ahead}
+	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, excerpt: s.excerpt, scout: ahead}
 	ahead.setsOut = time.AfterFunc(version.ScoutAfter, func() {
 		defer close(ahead.done)
 		ahead.err = ahead.seek(ctx, query, newest)

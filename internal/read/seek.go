@@ -21,12 +21,9 @@ type seeker struct {
 	began time.Time
 	// stalled are the stored versions that were promised and not given, or were a last resort and failed.
 	stalled []object.Version
-	// borrowedAt is the position of the last loan that was tried, and lent are its staged versions while it is.
-	borrowedAt object.Version
-	lent       []object.Record
-	// known is what the read goes by: the catalogue, and the loans that the box has kept of its name.
-	known version.Catalog
-	kept  []object.Loan
+	// known is what the read goes by: the catalogue, or else excerpt.
+	known   version.Catalog
+	excerpt *object.Excerpt
 
 	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
 	best, onBox *choice

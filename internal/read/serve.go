@@ -27,7 +27,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
 	c.needs.Late = c.found && len(c.needs.Also) > 0 && s.Clock.Since(s.began) >= version.ScoutAfter
-	if !c.found && s.lent == nil {
+	if !c.found {
 		s.scoutIfLate(ctx, q, &a.Record)
 		defer s.keepScoutHome()
 	}

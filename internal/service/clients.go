@@ -104,9 +104,14 @@ func (s *Services) permit(c *call) error {
 	if c.Client == nil {
 		return nil
 	}
-	owner, _ := s.Catalog.BucketAt(c.Route.Host)
-	if !c.Route.Holds(owner, s.Catalog.Bucket(owner)) {
+	if !s.holds(c.Route) {
 		return object.ErrRouteChanged
 	}
 	return s.Gate.CheckToken(c.Name, c.Right)
+}
+
+// holds reports whether a call's route is right by this box's catalogue.
+func (s *Services) holds(route object.Route) bool {
+	owner, _ := s.Catalog.BucketAt(route.Host)
+	return route.Holds(owner, s.Catalog.Bucket(owner))
 }

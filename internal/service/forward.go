@@ -86,7 +86,7 @@ func (c *call) isOutdatedBy(module *object.Record) bool {
 
 // query asks for the service's module, within the client's bounds.
 func (c *call) query(jar *session.Jar) api.Query {
-	q := api.Query{Name: c.Name, MinVersion: c.MinVersion}
+	q := api.Query{Name: c.Name, MinVersion: c.MinVersion, Host: c.Route.Host}
 	jar.Bound(&q)
 	c.Lost.Bound(&q)
 	return q

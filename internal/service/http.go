@@ -155,6 +155,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {
 		return errBehindHost
 	}
+	// Nor does a newer module than this box knows of go with its own idea of the host name.
+	if result.Version > newest.Record.Version && (s.Catalog.Await(ctx, result.Version) != nil || !s.holds(c.Route)) {
+		return errBehindHost
+	}
 	err = admit()
 	if err != nil && result.mayHaveHadEffect() && (c.KnowsPowers || s.powersOf(name) != nil) {
 		return errRightEnded

@@ -180,7 +180,7 @@ func (view) Recovered() bool { return true }
 
 func (view) HistoryID(object.Version) (object.Version, uint64) { return 1, 1 }
 
-func (view) Lent() []object.HistorySpan { return nil }
+func (view) Foreseen() []object.HistorySpan { return nil }
 
 func (view) Opening(object.Version) object.Version { return 1 }
 
@@ -367,5 +367,3 @@ func greeter(t *testing.T, word string) []byte {
 	}
 	return bytes.Replace(module, []byte("Hello"), []byte(word), 1)
 }
-
-func (view) LacksHost(string) bool { return false }

@@ -21,7 +21,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
-| [heal-refuses-everything](heal-refuses-everything.md) | a healed site refused unchanged objects until it had the whole catalogue | `TestKnownIssueABoxThatIsBehindIsLentANameWhoseBucketHasNewSettings` |
+| [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped | `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` |
@@ -32,7 +32,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
 | [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |
-| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload | `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
@@ -118,6 +117,9 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [trash-goes-for-bytes-that-never-come](trash-goes-for-bytes-that-never-come.md) | trash made way for a copy or a drain's file before its first byte |
 | [upgraded-box-drops-its-publish-when-a-seat-changes](upgraded-box-drops-its-publish-when-a-seat-changes.md) | in mid-upgrade, an upgraded box's publish became 404 |
 | [stolen-parent-keeps-a-frozen-guest-fresh](stolen-parent-keeps-a-frozen-guest-fresh.md) | a stolen box could play back the time that a virtual machine had lost |
+| [lent-fallback-refuses-a-reload](lent-fallback-refuses-a-reload.md) | in a cut, a box served a lent fallback at a route, and then refused the reload |
+| [shared-clean-url-is-refused-at-a-late-box](shared-clean-url-is-refused-at-a-late-box.md) | a box that was far behind refused `/help` if two pages shared it |
+| [late-box-serves-another-bucket-at-a-new-host](late-box-serves-another-bucket-at-a-new-host.md) | a box that was far behind took a new site's folder for a bucket |
 
 ## Ended with format 5
 

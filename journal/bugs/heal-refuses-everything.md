@@ -38,3 +38,7 @@ went back to the old version and served a deleted object, marked stale, and refu
 redirect for a client with the lent release's cookie, and a first `?version=N` were refused.
 Another independent tester read redirects at a real box that was being lent, and then cut off and restarted. A client with a later release's cookie was redirected if the rules were the same, and refused if not.
 But where the rules had changed, a client with no cookie got the old redirect, marked stale, while the site's files were refused.
+
+**Since.** Loans are gone, and with them the tests above. A request is [resolved by one excerpt](../one-resolution.md), under whatever settings, rules and tokens that has.
+What stays open: a service's call, and a read in a bucket that has had an origin, wait if the bucket's settings have changed, since those are run by the box's own catalogue. So does whatever has changed across a recovery.
+`TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` in `internal/read/delivery` is expected to fail.

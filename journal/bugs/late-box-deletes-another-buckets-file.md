@@ -9,6 +9,6 @@
 **Fix.** An entry has its `Routes`: the host name, the bucket that it was taken for and, for a service's call, the release whose rule led there. The gate tests them, as it does tokens.
 Until format 6 begins, only the box's own catalogue is asked. A call's outside request is tested where the service runs, and not at the gate.
 
-**Test.** `TestNoRequestTakesEffectByAHostNameThatHasMoved` in `internal/ledger/catalog`.
+**Test.** `TestNoRequestTakesEffectByAHostNameThatHasMoved` in `internal/ledger/catalog`, and `lab/doors`.
 
 **Cost.** The two names, in the entry of each write that came by a host name.

@@ -9,4 +9,4 @@ The same box gave a new site's `/` 400 until it had caught up.
 
 **Fix.** Both wait for a trusted box's word, like any other read.
 
-**Test.** `TestABoxThatHasHeardThatItIsBehindServesNoOldVersion` in `internal/read/delivery`.
+**Test.** `TestABoxThatHasHeardThatItIsBehindServesNoOldVersion` in `internal/read/delivery`, and `lab/doors`.

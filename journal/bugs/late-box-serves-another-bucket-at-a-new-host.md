@@ -13,3 +13,5 @@ The list is kept only in memory, comes about 256 names at a time, and does not p
 **Test.** `TestAnOpinionTellsABoxWhichHostNamesItLacks` in `internal/ledger`, and `TestABoxServesNoOtherBucketAtAHostNameThatItKnowsItLacks` in `internal/frontend/web`.
 
 **Cost.** A field in the question and two in its answer, which earlier builds ignore. A trusted box scans the host names for each question. A read looks its host name up twice more, with no lock.
+
+**Since.** Loans are gone, and with them the tests above. A request is [resolved by one excerpt](../one-resolution.md), which says whose its host name is, so the site is served. A box that reaches no trusted box is as good as cut off. `lab/doors` tests it.

@@ -20,3 +20,5 @@ A longer list only moves the limit, and the link that it crosses is thin.
 `TestALentFallbackIsServedAgainInASiteThatIsTooLargeToList` is expected to fail.
 
 **Cost.** Up to 10 KB in such a loan, and a scan of as many names at the lender.
+
+**Since.** Loans are gone, and with them the tests above. A request is [resolved by one excerpt](../one-resolution.md), which has the route's own names, whatever the site's size. A route that was not read before the cut gets the box's own fallback, or 503 if its client has seen the newer. `lab/doors` tests it.

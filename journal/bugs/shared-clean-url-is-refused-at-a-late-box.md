@@ -9,3 +9,5 @@
 **Open.** No fix was tried. The lender would have to say which page the URL leads to. Going by the box's own release [gave a wrong answer](lent-page-ignores-the-release-that-dropped-it.md).
 
 **Test.** `TestABoxThatIsBehindServesACleanURLThatTwoPagesShare` in `internal/read/delivery` is expected to fail.
+
+**Since.** Loans are gone, and with them the tests above. A request is [resolved by one excerpt](../one-resolution.md), which has both pages, and says which the release has. `lab/doors` tests it.

@@ -15,7 +15,7 @@ import (
 // The rules, and the vocabulary that they import, may use only each other and what is listed below.
 // Where names are listed, only those: time for its types, and rand only from a seed.
 func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
-	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "observe/diagnosis", "frontend/web/site", "object", "roster"}
+	pure := []string{"read/fetch/machine", "custody/rules", "placement/rules", "service/hosting", "read/version", "observe/diagnosis", "frontend/web/site", "frontend/resolve", "object", "roster"}
 	allowed := map[string][]string{
 		"bytes": nil, "cmp": nil, "container/heap": nil, "encoding/binary": nil, "encoding/hex": nil, "errors": nil, "iter": nil, "maps": nil,
 		"math": nil, "math/bits": nil, "net/netip": nil, "regexp": nil, "slices": nil, "sort": nil, "strconv": nil, "strings": nil, "unicode": nil, "unicode/utf8": nil,
@@ -24,6 +24,7 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 		"golang.org/x/text/unicode/norm": nil,
 		"lukechampine.com/blake3":        nil,
 		"fmt":                            {"Errorf", "Sprint", "Sprintf"},
+		"reflect":                        {"DeepEqual"},
 		"net/url":                        {"PathEscape", "PathUnescape"},
 		"harborline.example/tidewater/internal/frontend/web/rules": nil,
 		"math/rand/v2": {"New", "NewPCG", "Rand"},

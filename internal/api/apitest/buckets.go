@@ -40,9 +40,6 @@ func (b *Box) Bucket(name string) object.Bucket {
 	return b.buckets[name]
 }
 
-// LacksHost implements api.Catalog.
-func (b *Box) LacksHost(string) bool { return false }
-
 // BucketAt implements api.Catalog.
 func (b *Box) BucketAt(host string) (string, bool) {
 	b.mu.Lock()

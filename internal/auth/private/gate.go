@@ -8,6 +8,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,12 +58,37 @@ type Config struct {
 type Gate struct {
 	cfg      Config
 	verified *lru.Cache[string, link]
+	// revoked lists, in order, the tokens that an excerpt says are revoked.
+	revoked []string
 }
 
 // New makes a Gate.
 func New(cfg Config) *Gate {
 	verified, _ := lru.New[string, link](rememberedLinks) // fails only for a size below one
-	return &Gate{cfg, verified}
+	return &Gate{cfg: cfg, verified: verified}
+}
+
+// In is the Gate for a request that is resolved by an excerpt, or g itself if that is nil.
+func (g *Gate) In(x *object.Excerpt) *Gate {
+	if g == nil || x == nil {
+		return g
+	}
+	in := &Gate{cfg: g.cfg, verified: g.verified, revoked: x.Terms.Revoked}
+	in.cfg.IsPrivate = x.IsPrivate
+	return in
+}
+
+// Recheck refuses a grant whose token has been revoked, as far as the box or its excerpt knows.
+func (g *Gate) Recheck(grant access.Grant) error {
+	if g.isRevoked(grant.ID) {
+		return object.Refuse(object.Unauthenticated, "token %s was revoked", grant.ID)
+	}
+	return g.cfg.Keyring.Recheck(grant)
+}
+
+func (g *Gate) isRevoked(id string) bool {
+	_, isListed := slices.BinarySearch(g.revoked, id)
+	return isListed || g.cfg.Keyring.Revoked(id)
 }
 
 // IsPrivate reports whether a name is: by its bucket, or by a writable prefix. "BUCKET/" stands for a whole bucket.
@@ -94,6 +120,9 @@ func (g *Gate) Admit(name object.Name, p api.Proof) error {
 		return nil
 	}
 	_, err := g.admit(name, p)
+	if err != nil && !g.IsPrivate(name) {
+		return nil // the box has just caught up, and the token may have ended only after the bucket opened
+	}
 	return err
 }
 
@@ -103,14 +132,14 @@ func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 		return true, g.check(name, text)
 	}
 	if p.Grant != nil {
-		return false, cmp.Or(g.cfg.Keyring.Recheck(*p.Grant), p.Grant.MayPublish(name.Bucket()))
+		return false, cmp.Or(g.Recheck(*p.Grant), p.Grant.MayPublish(name.Bucket()))
 	}
 	if p.Authorization != "" {
 		grant, err := g.cfg.Keyring.Bearer(p.Authorization)
 		if err != nil {
 			return false, err
 		}
-		return false, grant.MayPublish(name.Bucket())
+		return false, cmp.Or(g.Recheck(grant), grant.MayPublish(name.Bucket()))
 	}
 	err = object.Refuse(object.Unauthenticated, "this part of bucket %s is private: a read needs a token, or a link from: tidewater sign", name.Bucket())
 	for text := range inCookies(p.Cookies, name) {
@@ -156,7 +185,7 @@ func (g *Gate) check(name object.Name, text string) error {
 		return err
 	}
 	switch {
-	case g.cfg.Keyring.Revoked(l.signer):
+	case g.isRevoked(l.signer):
 		return object.Refuse(object.Forbidden, "the token that made this link has been revoked; ask for a new link")
 	case !g.cfg.Clock.Latest().Before(l.expires):
 		return api.ErrUndated
@@ -216,15 +245,22 @@ type guard struct {
 }
 
 // reconsider is for a read that has been refused. The bucket may be public by now, or the token new, so a box that has just started
-// first waits for news. If it is still out of touch, it has the client look past its refusal.
-func (g *guard) reconsider(ctx context.Context, name object.Name, p api.Proof) error {
+// first waits for news. If it is still out of touch, it tries for an excerpt, and then has the client look past its refusal.
+func (g *guard) reconsider(ctx context.Context, q *api.Query) error {
 	isFresh := g.cfg.Fresh == nil || g.cfg.Fresh(ctx)
 	if g.cfg.Regained != nil {
 		if err := g.cfg.Regained(ctx); err != nil {
 			return err
 		}
 	}
-	err := g.Admit(name, p)
+	if q.IsResolved && (!isFresh || q.Excerpt != nil) {
+		// By its own catalogue, the box must not tell a client that has no right that a name has changed.
+		err := api.CheckView(ctx, g.next, q)
+		if api.AsOutdated(err) != nil || err != nil && q.Excerpt != nil {
+			return err
+		}
+	}
+	err := g.Admit(q.Name, q.Proof)
 	if err == nil || isFresh || object.AsRefusal(err).Reason == object.NotNow {
 		return err
 	}
@@ -234,6 +270,9 @@ func (g *guard) reconsider(ctx context.Context, name object.Name, p api.Proof) e
 }
 
 func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err error) {
+	if q.Excerpt != nil {
+		g = &guard{Gate: g.In(q.Excerpt), next: g.next, isModule: g.isModule}
+	}
 	var byLink bool
 	var refusal error
 	wasAdmitted := false
@@ -244,13 +283,13 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 		wasAdmitted = refusal == nil
 	}
 	if refusal != nil {
-		if err := g.reconsider(ctx, q.Name, q.Proof); err != nil {
+		if err := g.reconsider(ctx, &q); err != nil {
 			return answer, err
 		}
 	}
 	answer, err = g.next.Open(ctx, q)
-	// A lent record comes with its lender's setting, which is newer than any that this box has passed through meanwhile.
-	if !g.cfg.IsPrivate(q.Name) && !answer.Private {
+	// An excerpt's setting is newer than any that this box has passed through meanwhile.
+	if !g.cfg.IsPrivate(q.Name) && !answer.Private || api.AsOutdated(err) != nil {
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.

@@ -32,8 +32,8 @@ type History interface {
 	GivenUp(object.Version) bool
 	// HistorySpan gives the first position and the id of the history span that has a position. The id is zero if that is not known.
 	HistoryID(object.Version) (from object.Version, id uint64)
-	// Lent has the history spans of the versions that the box has been lent, ahead of its position.
-	Lent() []object.HistorySpan
+	// Foreseen has the history spans of the excerpts that the box has had, ahead of its position.
+	Foreseen() []object.HistorySpan
 	// Opening is the first position of another's epoch.
 	Opening(object.Version) object.Version
 	Bucket(name string) object.Bucket
@@ -99,7 +99,7 @@ func (l Lost) MayHideEntries() bool {
 	return l.Release != 0 || names.cells != nil || slices.ContainsFunc(names.pairs, func(p pair) bool { return p.key != p.key.settled() })
 }
 
-// Recheck is for a box that was behind the cookies, and may have caught up or been lent a version since.
+// Recheck is for a box that was behind the cookies, and may have caught up or had an excerpt since.
 // It reports whether that has shown them to be another ledger's, so that the read must begin again.
 func (j *Jar) Recheck() bool {
 	if !j.isAhead {

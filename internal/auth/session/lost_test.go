@@ -29,7 +29,7 @@ func (r recovered) HistoryID(v object.Version) (from object.Version, id uint64) 
 	return r.Opening(v), hash(fmt.Sprint(r.Opening(v)))
 }
 
-func (recovered) Lent() []object.HistorySpan { return nil }
+func (recovered) Foreseen() []object.HistorySpan { return nil }
 
 func (recovered) Opening(v object.Version) object.Version {
 	if v < newEpoch {

@@ -48,17 +48,17 @@ func (v *Versions) historyAt(position object.Version) uint64 {
 	return 0
 }
 
-// MarkOwn says whose the positions are that this box has shown, by its own ledger or by its loans. It passes over those that another box has marked.
+// MarkOwn says whose the positions are that this box has shown, by its own ledger or by its excerpts. It passes over those that another box has marked.
 func (n Network) MarkOwn(shown *Versions) {
 	if n.History == nil {
 		return
 	}
-	loans := n.History.Lent() // before the position is read, since a loan is dropped once that has reached it
+	foreseen := n.History.Foreseen() // before the position is read, since they are dropped once that has reached it
 	reached := n.History.Position()
 	for _, position := range shown.positions() {
 		var own object.HistorySpan
-		if i := slices.IndexFunc(loans, func(t object.HistorySpan) bool { return t.From <= position && position <= t.Through }); i >= 0 {
-			own = loans[i]
+		if i := slices.IndexFunc(foreseen, func(t object.HistorySpan) bool { return t.From <= position && position <= t.Through }); i >= 0 {
+			own = foreseen[i]
 		} else if position <= reached {
 			own.From, own.ID = n.History.HistoryID(position)
 		}
@@ -70,7 +70,7 @@ func (n Network) MarkOwn(shown *Versions) {
 }
 
 // partsAt reports whether a mark is another ledger's, and gives the first position at which the two may differ.
-// A box can't tell until it has got as far as the mark's history span, or been lent a version from then.
+// A box can't tell until it has got as far as the mark's history span, or has had an excerpt from then.
 func (j *Jar) partsAt(m mark) (since object.Version, isRivals bool) {
 	history := j.network.History
 	if history == nil {
@@ -81,11 +81,11 @@ func (j *Jar) partsAt(m mark) (since object.Version, isRivals bool) {
 		_, id := history.HistoryID(at)
 		return m.From <= position && m.differsFrom(id)
 	}
-	overlaps := func(lent object.HistorySpan) bool {
-		return lent.From <= m.Through && m.From <= lent.Through && m.differsFrom(lent.ID)
+	overlaps := func(span object.HistorySpan) bool {
+		return span.From <= m.Through && m.From <= span.Through && m.differsFrom(span.ID)
 	}
 	j.isAhead = j.isAhead || m.Through > position
-	if differsAt(m.From) || m.Through > position && slices.ContainsFunc(history.Lent(), overlaps) {
+	if differsAt(m.From) || m.Through > position && slices.ContainsFunc(history.Foreseen(), overlaps) {
 		return history.Opening(m.From), true
 	}
 	return m.From, differsAt(min(m.Through, position))

@@ -34,7 +34,7 @@ func (ledger) Recovered() bool { return false }
 
 func (ledger) GivenUp(object.Version) bool { return false }
 
-func (ledger) Lent() []object.HistorySpan { return nil }
+func (ledger) Foreseen() []object.HistorySpan { return nil }
 
 func (ledger) Opening(object.Version) object.Version { return 1 }
 
@@ -110,7 +110,7 @@ func TestElectionsAndBoxesThatAreBehindAreNotTakenForAnotherLedger(t *testing.T)
 		for i := range object.Version(1000) {
 			position := 1 + i*389%1000
 			c.history = ledger{position: position, elections: elections}
-			c.ask(object.Name(fmt.Sprint("b/", i%170)), position+1-i%3)() // now and then a version that it was lent
+			c.ask(object.Name(fmt.Sprint("b/", i%170)), position+1-i%3)() // now and then a version from an excerpt
 			if jar := c.jar(); jar.Lost("b/") != (Lost{}) {
 				t.Fatalf("%s has lost something at position %d", kind, position)
 			}
@@ -166,15 +166,15 @@ func TestTwoLedgersAreToldApartByANoteWhoseWholeHasBeenOverwritten(t *testing.T)
 	}
 }
 
-// A borrower is a box that has been lent versions ahead of its ledger.
-type borrower struct {
+// A lateBox is a box that has had excerpts ahead of its ledger.
+type lateBox struct {
 	ledger
-	lent []object.HistorySpan
+	foreseen []object.HistorySpan
 }
 
-func (b borrower) Lent() []object.HistorySpan { return b.lent }
+func (b lateBox) Foreseen() []object.HistorySpan { return b.foreseen }
 
-// The two ledgers part at 500, beyond the borrower. The lender's has had an election since, or has not.
+// The two ledgers part at 500, beyond the lateBox. The lender's has had an election since, or has not.
 func TestALentVersionIsMarkedAsOfItsLendersLedger(t *testing.T) {
 	behind := ledger{position: 400, elections: []object.Version{100}}
 	putBack := ledger{position: 900, elections: []object.Version{100, 500}}
@@ -182,7 +182,7 @@ func TestALentVersionIsMarkedAsOfItsLendersLedger(t *testing.T) {
 		lender := ledger{position: 900, elections: elections}
 		from, id := lender.HistoryID(600)
 		for kind, c := range everyKindOfJar() {
-			c.history = borrower{ledger: behind, lent: []object.HistorySpan{{ID: id, From: from, Through: 700}}}
+			c.history = lateBox{ledger: behind, foreseen: []object.HistorySpan{{ID: id, From: from, Through: 700}}}
 			c.ask("app/map", 600)()
 			c.ask("app/own", 300)()
 			for _, same := range []History{c.history, behind, lender} {
@@ -287,7 +287,7 @@ func TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged(t
 	knownbug.Expect(t, "elections-in-a-cut-lock-a-cookie-out", symptom)
 }
 
-// A growing ledger is one that catches up, or is lent a version, during a read.
+// A growing ledger is one that catches up, or gets an excerpt, during a read.
 type growing struct{ History }
 
 func TestABoxThatCatchesUpOrBorrowsDuringAReadFindsOutAnotherLedgersCookie(t *testing.T) {
@@ -295,7 +295,7 @@ func TestABoxThatCatchesUpOrBorrowsDuringAReadFindsOutAnotherLedgersCookie(t *te
 	_, id := behind.HistoryID(400)
 	for way, then := range map[string]History{
 		"catches up": ledger{position: 700, elections: behind.elections},
-		"borrows":    borrower{ledger: behind, lent: []object.HistorySpan{{ID: id, From: 100, Through: 700}}},
+		"borrows":    lateBox{ledger: behind, foreseen: []object.HistorySpan{{ID: id, From: 100, Through: 700}}},
 	} {
 		c := &client{history: ledger{position: 900, elections: []object.Version{100, 500}}}
 		c.ask("app/map", 600)()

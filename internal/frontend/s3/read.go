@@ -48,7 +48,7 @@ func (c *call) getObject() (err error) {
 	q.OnePartOfMany = !revalidates && (head || c.r.Header.Get("Range") != "")
 	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.openForClient(q)
-	if !head {
+	if !head && api.AsOutdated(err) == nil {
 		c.Tally.Read(&answer, err, time.Since(began))
 	}
 	if err != nil {
@@ -78,10 +78,10 @@ func (c *call) getObject() (err error) {
 	if answer.Private {
 		delete(c.w.Header(), "cache-control")
 		c.w.Header().Set("Cache-Control", c.privateCacheControl(rec))
-	} else if len(c.Catalog.Bucket(c.bucket).CORS) == 0 {
+	} else if len(c.resolved.Settings.CORS) == 0 {
 		reply.AllowAnyOrigin(c.w.Header().Set) // a cache may give this answer to a page, whoever asked first
 	}
-	if len(c.Catalog.Bucket(c.bucket).CORS) > 0 && c.w.Header().Get("Access-Control-Allow-Origin") == "" {
+	if len(c.resolved.Settings.CORS) > 0 && c.w.Header().Get("Access-Control-Allow-Origin") == "" {
 		reply.WithdrawCORS(c.w.Header().Set, status)
 	}
 	c.w.WriteHeader(status)
@@ -96,15 +96,18 @@ func (c *call) isPublishersRead() bool {
 
 // openForClient is open, but not for another bucket than the host name's: a browser sends a host's cookies to all of its ports.
 func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
-	if foreign := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket); foreign != nil {
-		return answer, foreign
+	q.Host = c.resolved.Host.Host
+	q.IsResolved = true
+	q.Excerpt = c.excerpt
+	if c.resolved.IsForeign {
+		return answer, api.RefuseForeign(c.ctx, c.Reader, c.Catalog, &q, c.bucket)
 	}
 	if q.Version == 0 && c.isPublishersRead() {
 		answer, err = c.openCurrent(q)
 	} else {
 		answer, err = c.open(q)
 	}
-	refusal := api.ConfirmHost(c.ctx, c.Catalog, c.r.Host, c.bucket)
+	refusal := c.checkResolved(answer.Record.Version)
 	if refusal == nil && err == nil {
 		refusal = c.refuseUnpinnedRange(&answer)
 	}

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/sigv4"
@@ -87,6 +88,9 @@ type call struct {
 	pass *intake.Pass
 	// unlistable is why the listing that is being made can't be sent.
 	unlistable error
+	// resolved is what the request is of. excerpt is what Catalog is a view of, or nil.
+	resolved resolve.Result
+	excerpt  *object.Excerpt
 }
 
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -94,7 +98,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.repeating = fe.repeating
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
-	if err := c.serve(); err != nil {
+	if err := c.serveByOneView(); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r, err)
 	}
@@ -112,7 +116,8 @@ func (c *call) serve() (err error) {
 		reply.CORS(c.w.Header().Set, nil, c.r.Header.Get("Origin"), c.r.Method)
 		return err
 	}
-	rules := c.Catalog.Bucket(bucketOf(c.r)).CORS
+	c.resolved = c.resolve()
+	rules := c.resolved.Settings.CORS
 	if c.r.Method == http.MethodOptions {
 		return reply.Preflight(c.w, c.r, "GET, HEAD, PUT, POST, DELETE, OPTIONS", rules)
 	}
@@ -160,6 +165,9 @@ func (c *call) serve() (err error) {
 		}
 	}
 	if err := c.needBucket(op.needs); err != nil {
+		return err
+	}
+	if err := c.checkResolved(0); err != nil && op.isRead() { // the box may have caught up for the bucket
 		return err
 	}
 	if err := c.checkACL(); err != nil {

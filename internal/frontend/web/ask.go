@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/byterange"
@@ -35,7 +36,7 @@ type ask struct {
 	// namesBucket is set if the path begins with its bucket at any host name, as under /-/signed/.
 	namesBucket bool
 	// site is what the host name stands for, unless namesBucket.
-	site hosted
+	site resolve.Site
 	// target is where the path leads there.
 	target site.Target
 	// least is minVersion as a number, or zero if that only bounds the ledger's position.

@@ -4,18 +4,20 @@ import (
 	"net/http"
 	"strings"
 
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/object"
 )
 
 // corsRules are those of the bucket that a request is for. The box's own paths have none.
 func (fe *Frontend) corsRules(host, path string) []object.CORSRule {
+	way := resolve.Literal
 	if signed, ok := strings.CutPrefix(path, signedPrefix); ok {
 		_, path, _ = strings.Cut(signed, "/")
-	} else if !strings.HasPrefix(path, "-/") {
-		path = fe.siteAt(host).Name(path)
+		way = resolve.Named
+	} else if strings.HasPrefix(path, "-/") {
+		return nil
 	}
-	bucket, _, _ := strings.Cut(path, "/")
-	return fe.cfg.Catalog.Bucket(bucket).CORS
+	return fe.resolveAs(way, host, path).Settings.CORS
 }
 
 // isRead reports whether a request is for an object's bytes.

@@ -7,13 +7,14 @@ import (
 	"strings"
 
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/object"
 )
 
 // The network's mark and tagRootBytes of the content's hash follow the version in an ETag, as in "42-c0ffee119f86d081".
 // They tell our tags from anyone else's, whose numbers must not be taken for versions. A compressed variant's ends in "-br" or "-gzip".
-const tagRootBytes = 4
+const tagRootBytes = resolve.MarkBytes
 
 // fallbackSuffix ends a tag whose number is a fallback's own, and so was never that of a page at that address.
 const fallbackSuffix = "-f"
@@ -28,15 +29,6 @@ const routedPrefix = "-r"
 
 // freedDigit leads that number if the host name was freed there. An earlier build reads the same number.
 const freedDigit = "0"
-
-// markOf stands for the text of a _headers file.
-func markOf(headers string) string {
-	if headers == "" {
-		return ""
-	}
-	sum := object.Sum([]byte(headers))
-	return hex.EncodeToString(sum[:tagRootBytes])
-}
 
 // usualTagBytes keeps the making of an ETag off the heap.
 const usualTagBytes = 48
@@ -70,7 +62,7 @@ func (a *ask) tagOf(rec *object.Record) tag {
 	t.headersMark = a.headersMark
 	t.isFreed = a.site.Bucket == "" && a.target.Since > t.version
 	if rec.Stored != 0 && rec.Version < a.target.Version && a.target.Kind == site.Own {
-		return t.routedSince(a.site.settingsSince) // an earlier release's file is served with that release's rules
+		return t.routedSince(a.site.SettingsSince) // an earlier release's file is served with that release's rules
 	}
 	return t.routedSince(a.target.Since)
 }

@@ -29,7 +29,7 @@ func (fe *Frontend) TakeUp() time.Duration {
 // ServeRead implements exchange.Reader. It answers just as ServeHTTP would.
 func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exchange.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawPath: r.RawPath, rawQuery: r.RawQuery, head: r.Head, passesCallsOn: true}
-	defer func() { w.Bucket = a.site.bucketOf(a.path) }() // even if the transfer is broken off
+	defer func() { w.Bucket = a.site.BucketOf(a.path) }() // even if the transfer is broken off
 	switch err := fe.read(ctx, w, w.Add, &a, r); err {
 	case nil:
 	case errIsCall:

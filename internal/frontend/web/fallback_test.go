@@ -91,38 +91,6 @@ func TestAFallbackIsHeldBackByNewsOfTheNameThatItStandsFor(t *testing.T) {
 	}
 }
 
-// A borrowingBox has yet to hear of one name, and has been lent its record.
-type borrowingBox struct {
-	*apitest.Box
-	lent object.Name
-}
-
-func (b borrowingBox) Newest(name object.Name) (object.Record, bool) {
-	if name == b.lent {
-		return object.Record{}, false
-	}
-	return b.Box.Newest(name)
-}
-
-func (b borrowingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {
-	if slices.Contains(q.StandsFor, b.lent) {
-		return api.Answer{}, &api.PublishedError{Name: b.lent}
-	}
-	return b.Box.Open(ctx, q)
-}
-
-func TestANewNameThatTheBoxHasBeenLentIsServedInPlaceOfItsFallback(t *testing.T) {
-	r := newRuledSite(t, hashedAssets, everyRoute)
-	r.publish("/app/assets/main.js", "script")
-	box := borrowingBox{Box: r.box, lent: "app/assets/main.js"}
-	got := httptest.NewRecorder()
-	frontend := web.New(web.Config{Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally)})
-	frontend.ServeHTTP(got, httptest.NewRequest("GET", "http://app.example/assets/main.js", nil))
-	if got.Body.String() != "script" {
-		t.Errorf("got %d %s", got.Code, got.Body)
-	}
-}
-
 func TestAClientThatWantsNothingAsOldAsTheFallbackIsToldOfTheDeletion(t *testing.T) {
 	r := newSite(t)
 	r.publish("/app/offer.html", "withdrawn")

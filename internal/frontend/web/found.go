@@ -30,7 +30,7 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	if a.target.Kind != site.Own {
 		fe.addNumbers(add, a, rec)
 	} else if fe.hasTakenOver(a, &l.query, rec) {
-		add(reply.HeaderRerouted, reply.Decimal(a.site.queriesSince))
+		add(reply.HeaderRerouted, reply.Decimal(a.site.QueriesSince))
 	}
 
 	status, span := a.decide(rec)
@@ -88,10 +88,10 @@ func (fe *Frontend) sendFound(w http.ResponseWriter, add, addOwn adder, a *ask, 
 	}
 	// A private answer may have been earned by a cookie, which a page that finds it in a cache need not have.
 	hasLifetime := !answer.Private && (rec.Meta[object.MetaCacheControl] != "" || a.sets("Cache-Control"))
-	if (exact || hasLifetime) && a.origin == "" && len(l.settings.CORS) == 0 {
+	if (exact || hasLifetime) && a.origin == "" && len(l.resolved.Settings.CORS) == 0 {
 		reply.AllowAnyOrigin(addOwn) // a cache may give this answer to a page, whoever asked first
 	}
-	if len(l.settings.CORS) > 0 && l.corsRule == nil {
+	if len(l.resolved.Settings.CORS) > 0 && l.corsRule == nil {
 		reply.WithdrawCORS(addOwn, status)
 	}
 	l.setCookiesBeside(add, reply.HeaderBytes(w))

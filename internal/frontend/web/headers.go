@@ -14,38 +14,17 @@ import (
 
 // chooseHeaders finds what the site's _headers add to a read's answer, and returns the read's error, which may be a new one.
 func (fe *Frontend) chooseHeaders(a *ask, l *lookup, err error) error {
-	isPrivate := l.settings.IsPrivate(l.query.Name) || l.answer.Private
-	if l.settings.Rules != nil {
-		host := fe.hostOf(a)
-		a.headers = a.headersBy(host.Rules(), isPrivate)
-		if err == nil && a.namesBucket {
-			err = fe.readmit(&l.query, &l.answer) // these rules were looked up after the proof was checked
-		}
+	isPrivate := l.resolved.Settings.IsPrivate(l.query.Name) || l.answer.Private
+	if l.resolved.Settings.Rules != nil {
+		a.headers = a.headersBy(l.resolved.Host.Rules(), isPrivate)
 	}
 	if err == nil {
-		err = fe.useOwnHeaders(a, &l.answer, isPrivate)
+		err = fe.useOwnHeaders(a, l, &l.answer, isPrivate)
 	}
 	if err == nil && a.target.Kind == site.Fallback && !isPrivate {
 		a.headers = fallbackHeaders(a, &l.answer.Record)
 	}
 	return err
-}
-
-// readmit checks a read's proof again, and closes its answer if that has ended.
-func (fe *Frontend) readmit(q *api.Query, answer *api.Answer) error {
-	err := fe.cfg.Gate.Admit(q.Name, q.Proof)
-	if err != nil && answer.Rest != nil {
-		answer.Rest.Close()
-	}
-	return err
-}
-
-// hostOf is the site whose _headers a read gets. A signed path gets its key's, or it would be a way round the site's policy.
-func (fe *Frontend) hostOf(a *ask) hosted {
-	if a.namesBucket {
-		return fe.siteAt(a.host)
-	}
-	return a.site
 }
 
 // headersBy gives what some rules, which may be nil, add to a read's answer.
@@ -90,12 +69,12 @@ func withGuardsOf(ofPath, headers []rules.Header) []rules.Header {
 
 // useOwnHeaders is for a release's file that stands in for a later version. A policy that lists the later one's scripts would
 // break it, so it goes with the _headers of its own release. If those are forgotten, it is closed and refused.
-func (fe *Frontend) useOwnHeaders(a *ask, answer *api.Answer, isPrivate bool) error {
+func (fe *Frontend) useOwnHeaders(a *ask, l *lookup, answer *api.Answer, isPrivate bool) error {
 	rec := &answer.Record
 	if !answer.Stale || rec.Stored == 0 {
 		return nil
 	}
-	bucket := fe.hostOf(a).Bucket
+	bucket := l.resolved.Host.Bucket
 	newest, _ := fe.cfg.Catalog.Newest(rec.Name)
 	if bucket == "" || newest.Version <= rec.Version {
 		return nil
@@ -105,10 +84,9 @@ func (fe *Frontend) useOwnHeaders(a *ask, answer *api.Answer, isPrivate bool) er
 		discard(answer)
 		return object.Refuse(object.NotNow, "only version %d of %s can be reached from this box, and the headers that went with it are no longer known; try again, or try another box", rec.Version, rec.Name)
 	}
-	then := object.Bucket{Rules: &object.SiteRules{RuleFiles: object.RuleFiles{Headers: text}}}
-	own := fe.formerReleases.of(fe.cfg.Catalog, bucket, &then)
+	own := fe.formerReleases.Of(fe.cfg.Catalog, bucket, 0, &object.SiteRules{RuleFiles: object.RuleFiles{Headers: text}})
 	a.headers = a.headersBy(own.Rules, isPrivate)
-	a.headersMark = own.headersMark
+	a.headersMark = own.HeadersMark
 	return nil
 }
 

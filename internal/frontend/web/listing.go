@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -72,7 +73,20 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	if err != nil {
 		return err
 	}
-	check := func(bucket string) error { return fe.mayList(grant, r.Host, bucket) }
+	// The names are the box's own, so its own settings must allow them, and so must any newer.
+	newest := fe
+	if !fresh {
+		newest, err = fe.newestFor(r, object.Name(subject).Bucket())
+	}
+	if err != nil {
+		return err
+	}
+	if newest != fe && !strings.Contains(subject, "/") {
+		return object.ErrTooFarBehind // an excerpt has the settings of one bucket
+	}
+	check := func(bucket string) error {
+		return cmp.Or(fe.mayList(grant, r.Host, bucket), newest.mayList(grant, r.Host, bucket))
+	}
 	p := page{Objects: []entry{}}
 	position := fe.cfg.Catalog.Position() // first, so that the page has everything up to it
 	if kind == "versions" {
@@ -83,6 +97,9 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	// Afterwards, since the box hears that a bucket is private, or a token revoked, no later than of the secrets that follow.
 	if strings.Contains(subject, "/") {
 		err = cmp.Or(check(object.Name(subject).Bucket()), err)
+	}
+	if newest != fe {
+		err = cmp.Or(newest.cfg.Gate.Recheck(grant), err)
 	}
 	err = cmp.Or(fe.cfg.Keyring.Recheck(grant), err)
 	if !fresh || api.IsListingInDoubt(fe.cfg.Catalog, object.Name(subject).Bucket()) {
@@ -97,11 +114,11 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 
 // mayList refuses to give a bucket's names, unless to its publishers or, if all of it is public, to an observer.
 func (fe *Frontend) mayList(grant access.Grant, host, bucket string) error {
-	err := api.CheckHost(fe.cfg.Catalog, host, bucket)
-	if err != nil {
-		return err
+	at := fe.resolveAs(resolve.Named, host, bucket+"/")
+	if at.IsForeign {
+		return api.ErrForeign(bucket)
 	}
-	if grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(object.Name(bucket+"/")) {
+	if grant.MayObserve() == nil && !fe.cfg.Gate.IsPrivate(at.Target.Name) {
 		return nil
 	}
 	return grant.MayPublish(bucket)

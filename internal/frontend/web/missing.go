@@ -15,12 +15,12 @@ import (
 // sendMissing answers a failed read with the origin's redirect or the site's error page, if it has one. Otherwise it returns err.
 func (fe *Frontend) sendMissing(ctx context.Context, w http.ResponseWriter, add adder, a *ask, l *lookup, err error) error {
 	a.headers = without(a.headers, isCORSHeader) // a refusal may go without the site's headers
-	reply.CORS(add, l.settings.CORS, a.origin, a.method())
+	reply.CORS(add, l.resolved.Settings.CORS, a.origin, a.method())
 	refusal := object.AsRefusal(err)
 	if errors.Is(err, errOutranked) {
 		add(reply.HeaderRerouted, reply.Decimal(fe.rerouted(a)))
-	} else if errors.Is(err, api.ErrRerouted) && a.site.queriesSince != 0 {
-		add(reply.HeaderRerouted, reply.Decimal(a.site.queriesSince))
+	} else if errors.Is(err, api.ErrRerouted) && a.site.QueriesSince != 0 {
+		add(reply.HeaderRerouted, reply.Decimal(a.site.QueriesSince))
 	}
 	// Most of a site's paths are no names once it is gone.
 	isSiteGone := a.site.Bucket == "" && a.site.Since != 0 && refusal.Reason == object.Malformed
@@ -56,6 +56,7 @@ func (fe *Frontend) openErrorPage(ctx context.Context, a *ask, l *lookup) (api.A
 		return api.Answer{}, false
 	}
 	q := api.Query{Name: name, MinPosition: l.query.MinPosition, Encoding: a.encoding, Peek: a.head, Proof: l.proof}
+	fe.resolved(&q, a.host)
 	l.jar.Bound(&q)
 	a.sendsErrorPage = true
 	headers := a.headersBy(a.site.Rules(), false)
@@ -65,7 +66,7 @@ func (fe *Frontend) openErrorPage(ctx context.Context, a *ask, l *lookup) (api.A
 	page, err := fe.cfg.Reader.Open(ctx, q)
 	if err == nil {
 		a.headers = headers
-		err = fe.useOwnHeaders(a, &page, page.Private)
+		err = fe.useOwnHeaders(a, l, &page, page.Private)
 		a.headers = without(a.headers, isCORSHeader)
 	}
 	return page, err == nil

@@ -75,7 +75,7 @@ func (fe *Frontend) addNumbers(add adder, a *ask, standIn *object.Record) {
 
 // hasTakenOver reports whether a record is the fetched file to which a URL was rerouted when its origin was taken away.
 func (fe *Frontend) hasTakenOver(a *ask, q *api.Query, rec *object.Record) bool {
-	if a.site.queriesSince == 0 || rec.Origin == nil || q.Version != 0 {
+	if a.site.QueriesSince == 0 || rec.Origin == nil || q.Version != 0 {
 		return false
 	}
 	newest, _ := fe.cfg.Catalog.Newest(q.Name)

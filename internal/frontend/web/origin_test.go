@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -33,7 +34,7 @@ func TestAnOriginsRedirectKeepsTheLinkInsideTheBucket(t *testing.T) {
 	}{
 		{ask: ask{rawQuery: query}, to: inside("final/v2"), want: "/paid/final/v2?sig=a.b"},
 		{ask: ask{rawQuery: query}, to: inside("final/v2?hd=1#top"), want: "/paid/final/v2?sig=a.b&hd=1#top"},
-		{ask: ask{rawQuery: query, site: hosted{Site: site.Site{Bucket: "paid"}}}, to: inside("final/#top"), want: "/final/?sig=a.b#top"},
+		{ask: ask{rawQuery: query, site: resolve.Site{Site: site.Site{Bucket: "paid"}}}, to: inside("final/#top"), want: "/final/?sig=a.b#top"},
 		{ask: ask{rawQuery: query, namesBucket: true}, to: inside("final/v2"), want: "/-/signed/sig=a.b/paid/final/v2"},
 		{ask: ask{rawQuery: query}, to: inside("%2e%2E/other/"), want: "/paid/%2e%2E/other/"},
 		{ask: ask{rawQuery: "sig=é"}, to: inside("final/v2"), want: "/paid/final/v2?sig=%C3%A9"},

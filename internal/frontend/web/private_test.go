@@ -21,7 +21,8 @@ import (
 // An interrupted box hears some news in the middle of a request: just before it lists, or just after it has read.
 type interrupted struct {
 	*apitest.Box
-	news func()
+	guarded api.Reader
+	news    func()
 }
 
 func (b interrupted) List(prefix, after string, limit int) []object.Record {
@@ -31,7 +32,7 @@ func (b interrupted) List(prefix, after string, limit int) []object.Record {
 
 func (b interrupted) Open(ctx context.Context, q api.Query) (api.Answer, error) {
 	defer b.news()
-	return b.Box.Open(ctx, q)
+	return b.guarded.Open(ctx, q)
 }
 
 func TestATokenThatIsRevokedDuringARequestIsShownNothingLater(t *testing.T) {
@@ -42,7 +43,8 @@ func TestATokenThatIsRevokedDuringARequestIsShownNothingLater(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		box := interrupted{Box: r.box, news: sync.OnceFunc(func() {
+		gate := private.New(private.Config{IsPrivate: func(object.Name) bool { return true }, Position: r.box.Position, Keyring: keyring})
+		box := interrupted{Box: r.box, guarded: gate.Guard(r.box, nil), news: sync.OnceFunc(func() {
 			err := keyring.Revoke(t.Context(), seller.AccessKey)
 			if err != nil {
 				t.Error(err)
@@ -54,7 +56,7 @@ func TestATokenThatIsRevokedDuringARequestIsShownNothingLater(t *testing.T) {
 			Reader:  box,
 			Catalog: box,
 			Keyring: keyring,
-			Gate:    private.New(private.Config{IsPrivate: func(object.Name) bool { return true }, Keyring: keyring}),
+			Gate:    gate,
 			Network: session.NetworkOf("test"),
 			Tally:   new(tally.Tally),
 		})

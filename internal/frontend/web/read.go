@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -34,10 +35,12 @@ type lookup struct {
 	// query has no name if the request was malformed.
 	query  api.Query
 	answer api.Answer
-	lent   lentFiles
-	// settings are those of the query's bucket.
-	settings object.Bucket
-	// corsRule is the one of those that lets the request's page read the answer, or nil.
+	// resolved is what the request is of. The ask has copies of its site and target, which the read may amend.
+	resolved resolve.Result
+	// spent is how long after the read began it was last resolved.
+	began time.Time
+	spent time.Duration
+	// corsRule is the one of the bucket's that lets the request's page read the answer, or nil.
 	corsRule *object.CORSRule
 	vacancy  vacancy
 }
@@ -52,15 +55,12 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 			return err
 		}
 	}
-	if err := fe.checkHost(ctx, a); err != nil {
-		return err
-	}
 	return fe.findAndSend(ctx, w, add, a, from, began)
 }
 
 // findAndSend is apart from read for its large frame. Without that, a refusal fits in a stack of 8 KiB, and a flood has thousands.
 func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, began time.Time) error {
-	var l lookup
+	l := lookup{began: began}
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
 	l.jar = jars.Get().(*session.Jar)
 	defer jars.Put(l.jar)
@@ -71,21 +71,20 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 			return nil
 		}
 	}
-	err := fe.find(ctx, w, a, from, &l)
+	own := fe
+	fe, err := own.find(ctx, w, a, from, &l)
+	if err == errIsCall && a.site.Since > own.cfg.Catalog.Position() {
+		return object.ErrTooFarBehind // a service is run by the box's own catalogue, which lacks the rule
+	}
 	if err == errIsCall && !a.passesCallsOn {
 		fe.beginCall(add, a, &l)
 	}
 	if a.isWrite && a.site.Bucket != "" && isNotFound(err) {
 		fe.showRoute(add, a, &l)
 	}
-	if err == errIsCall || a.isWrite {
+	if err == errIsCall || a.isWrite || l.resolved.IsForeign {
 		return err
 	}
-	if foreign := fe.checkHost(ctx, a); foreign != nil { // the box may have just heard of the host name
-		discard(&l.answer)
-		return foreign
-	}
-	l.settings = fe.cfg.Catalog.Bucket(l.query.Name.Bucket())
 	err = fe.chooseHeaders(a, &l, err)
 	if !a.head && l.query.Name != "" && (err != nil || !a.isRedirect()) {
 		fe.cfg.Tally.Read(&l.answer, err, time.Since(began))
@@ -118,7 +117,7 @@ func (fe *Frontend) send(w http.ResponseWriter, add adder, a *ask, l *lookup) er
 			}
 		}
 	}
-	l.corsRule = reply.CORS(addOwn, l.settings.CORS, a.origin, a.method())
+	l.corsRule = reply.CORS(addOwn, l.resolved.Settings.CORS, a.origin, a.method())
 	if a.isRedirect() {
 		fe.sendRedirect(w, add, a, l)
 		return nil
@@ -127,11 +126,3 @@ func (fe *Frontend) send(w http.ResponseWriter, add adder, a *ask, l *lookup) er
 }
 
 func (a *ask) isRedirect() bool { return a.target.Kind == site.Redirect || a.target.Kind == site.Slash }
-
-// checkHost refuses a path that names another bucket than its host name's. No other path can reach one.
-func (fe *Frontend) checkHost(ctx context.Context, a *ask) error {
-	if !a.namesBucket {
-		return api.CheckHostIsKnown(fe.cfg.Catalog, a.host)
-	}
-	return api.ConfirmHost(ctx, fe.cfg.Catalog, a.host, object.Name(a.path).Bucket())
-}

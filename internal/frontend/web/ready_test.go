@@ -37,7 +37,7 @@ func (b *changingBox) CaughtUp(context.Context) error {
 func (b *changingBox) Recovered() bool                                 { return b.givenUp != 0 }
 func (b *changingBox) GivenUp(v object.Version) bool                   { return v != 0 && v == b.givenUp }
 func (*changingBox) HistoryID(object.Version) (object.Version, uint64) { return 0, 0 }
-func (*changingBox) Lent() []object.HistorySpan                        { return nil }
+func (*changingBox) Foreseen() []object.HistorySpan                    { return nil }
 func (*changingBox) Opening(object.Version) object.Version             { return 0 }
 
 func (b *changingBox) Open(ctx context.Context, q api.Query) (api.Answer, error) {

@@ -17,7 +17,7 @@ import (
 func (fe *Frontend) applyRule(ctx context.Context, a *ask, l *lookup) (err error) {
 	l.answer.Stale, err = fe.awaitRules(ctx, l.query, l.jar)
 	catalog := fe.cfg.Catalog
-	l.answer.Stale = l.answer.Stale || catalog.IsUnconfirmed(catalog.Bucket(l.query.Name.Bucket()).Release)
+	l.answer.Stale = l.answer.Stale || catalog.IsUnconfirmed(l.resolved.Settings.Release)
 	if err != nil || a.target.Kind == site.Redirect {
 		return err
 	}
@@ -37,17 +37,19 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 	var vouching error
 	isVouchedFor := false
 	if !catalog.Fresh(ctx) || seen > catalog.Position() {
-		// The reader knows how long to wait for the ledger, and whether the box has been lent the word that its rules still hold.
+		// The reader knows how long to wait for the ledger, and whether an excerpt has other rules.
 		q.OnlySettings = true
 		_, vouching = fe.peek(ctx, q)
 		isVouchedFor = vouching == nil || isNotFound(vouching)
+	}
+	if api.AsOutdated(vouching) != nil || fe.excerpt != nil && !isVouchedFor {
+		return false, vouching
 	}
 	err = fe.cfg.Gate.Admit(q.Name, q.Proof)
 	if err != nil {
 		return false, err
 	}
-	_, isPublished := errors.AsType[*api.PublishedError](vouching)
-	if isPublished || errors.Is(vouching, object.ErrTooFarBehind) {
+	if errors.Is(vouching, object.ErrTooFarBehind) {
 		return false, vouching
 	}
 	if seen > catalog.Position() && !isVouchedFor {
@@ -79,7 +81,7 @@ func (fe *Frontend) sendRedirect(w http.ResponseWriter, add adder, a *ask, l *lo
 	if a.target.Kind == site.Slash {
 		l.noteAnswer(&l.answer)
 	} else {
-		l.jar.Shown.NoteRelease(l.query.Name, l.settings.Release)
+		l.jar.Shown.NoteRelease(l.query.Name, l.resolved.Settings.Release)
 	}
 	l.noteTarget(a)
 	to := a.target.Route

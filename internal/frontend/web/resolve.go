@@ -6,113 +6,74 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
-// maxResolutions bounds how often one read begins again. Each time takes a change that bears on its path.
-const maxResolutions = 8
-
-var errUnsettled = object.Refuse(object.NotNow, "what this path stands for kept changing during the read; try again")
-
-// find opens what a read is of. The box may catch up meanwhile, and if the path then leads elsewhere, it begins again.
-func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup) error {
-	position := fe.cfg.Catalog.Position()
-	at := fe.siteOf(a)
-	target := fe.resolve(&at, a, from, l)
-	for range maxResolutions {
-		a.site = at
-		a.target = target
-		if target.Kind == site.Call && a.passesCallsOn {
-			return errIsCall
+// find opens what a read is of, and gives the Frontend of the view that it went by. It resolves
+// the request again if the box turns out to be behind, or catches up and the path then leads elsewhere.
+func (fe *Frontend) find(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup) (by *Frontend, err error) {
+	by = fe
+	encoding := a.encoding
+	for range api.MaxResolutions {
+		by.resolve(&l.resolved, a, from, l)
+		a.site = l.resolved.Site
+		a.target = l.resolved.Target
+		a.encoding = encoding
+		if a.target.Kind == site.Call && a.passesCallsOn {
+			return by, errIsCall
 		}
-		err := fe.open(ctx, w, a, from, l, position)
-		isLent := l.lent.learn(a, err)
-		// An entry's records can be read a moment before the position moves, and must go with its rules.
-		now := fe.cfg.Catalog.Position()
-		mustRepeat := l.jar.Recheck() || now != position && errors.Is(err, errUnknownHost)
-		if now == position && l.answer.Record.Version <= position && !isLent && !mustRepeat {
-			return err
-		}
-		position = now
-		at = fe.siteOf(a)
-		was := target
-		target = fe.resolve(&at, a, from, l)
-		isOwnFile := err == nil && a.target.Kind == site.Own && len(a.target.Passed) == 0
-		if at == a.site && (isOwnFile || target.Equal(&was)) && !mustRepeat {
-			return err
+		err = by.open(ctx, w, a, from, l)
+		mustRepeat := l.jar.Recheck()
+		if outdated := api.AsOutdated(err); outdated != nil {
+			by = fe.by(outdated.Excerpt)
+		} else if !mustRepeat && by.stillLeadsThere(a, from, l, err) {
+			return by, err
 		}
 		discard(&l.answer)
 		l.answer = api.Answer{}
+		l.spent = time.Since(l.began)
 	}
-	return errUnsettled
+	return by, new(api.Outdated)
 }
 
-// resolve says where a read's path leads, as far as its client may be told.
-func (fe *Frontend) resolve(at *hosted, a *ask, from source, l *lookup) site.Target {
-	if a.isWrite {
-		return at.ResolveWrite(a.path)
+// resolve says what a read is of.
+func (fe *Frontend) resolve(r *resolve.Result, a *ask, from source, l *lookup) {
+	q := resolve.Request{Way: resolve.Read, Host: api.HostIn(a.host), Path: a.path, RawPath: a.rawPath, RawQuery: a.rawQuery}
+	if a.namesBucket {
+		q.Way = resolve.Named
+	} else if a.isWrite {
+		q.Way = resolve.Call
 	}
-	wantsPage := func() bool { return acceptsHTML(from.Joined("Accept", ",")) }
-	target := at.Resolve(a.path, wantsPage, func(name object.Name) site.File { return fe.look(name, l) })
-	target.Passed = slices.DeleteFunc(target.Passed, func(f site.File) bool { return fe.isHidden(f.Name, l) })
-	if target.Kind == site.Call {
-		return target
-	}
-	if _, isCall := target.Route.Call(at.Bucket); isCall || target.Kind == site.Slash {
-		call, isCall := at.CallBy(at.Route(a.path))
-		if isCall && fe.isWritable(target.Name) {
-			return call
-		}
-	}
-	if target.Kind == site.Own || target.Kind == site.Redirect {
-		return target
-	}
-	// A link that covers the fallback and not the route must not learn whether the route exists. Reading that refuses it.
-	own := at.Own(a.path)
-	if fe.isHidden(own.Name, l) {
-		return own
-	}
-	// A rule that leads to a hidden name is refused, whether or not that exists.
-	if rewritten, isRewritten := at.Rewritten(&target); isRewritten && fe.isHidden(rewritten.Name, l) {
-		return rewritten
-	}
-	return target
+	*r = resolve.Result{}
+	r.Resolve(fe.cfg.Catalog, fe.releases, q, resolve.Client{
+		WantsPage: func() bool { return acceptsHTML(from.Joined("Accept", ",")) },
+		IsHidden:  func(name object.Name) bool { return fe.cfg.Gate.Admit(name, l.proof) != nil },
+		Lost: func(name object.Name) object.Version {
+			seen := api.Query{Name: name}
+			l.jar.Lost(name).Bound(&seen)
+			return seen.MinVersion
+		},
+	})
 }
 
-func (fe *Frontend) isHidden(name object.Name, l *lookup) bool {
-	return fe.cfg.Gate.Admit(name, l.proof) != nil
+// stillLeadsThere reports whether a read that has ended with err was resolved as it would be now.
+func (fe *Frontend) stillLeadsThere(a *ask, from source, l *lookup, err error) bool {
+	return !l.resolved.MayBeOutdated(fe.cfg.Catalog, l.answer.Record.Version) || fe.resolvesAlike(a, from, l, err)
 }
 
-// look finds a name in the catalogue. What the box has been lent overrules that. It exists too if the client has seen it at a position that was given up.
-// One that the client may not read has never existed, so nothing in an answer can depend on it.
-func (fe *Frontend) look(name object.Name, l *lookup) site.File {
-	rec, known := fe.cfg.Catalog.Newest(name)
-	if fe.isHidden(name, l) { // by settings that are at least as new as the record
-		return site.File{Name: name}
-	}
-	lent := l.lent[name]
-	if lent.IsDeleted && lent.Version > rec.Version {
-		return lent
-	}
-	f := site.File{Name: name, Version: rec.Version}
-	if known && !rec.Deleted {
-		f.Exists = true
-		f.Stored = rec.Stored
-		f.IsPulled = rec.Origin != nil
-		return f
-	}
-	seen := api.Query{Name: name}
-	l.jar.Lost(name).Bound(&seen)
-	f.Exists = lent.Exists || rec.Version < seen.MinVersion
-	f.IsDeleted = known && !f.Exists
-	if !known {
-		f.Version = fe.cfg.Catalog.Forgotten(name)
-	}
-	return f
+// resolvesAlike is apart from stillLeadsThere for its large frame.
+func (fe *Frontend) resolvesAlike(a *ask, from source, l *lookup, err error) bool {
+	var now resolve.Result
+	fe.resolve(&now, a, from, l)
+	isOwnFile := err == nil && a.target.Kind == site.Own && len(a.target.Passed) == 0
+	isSameWay := isOwnFile || now.Target.Equal(&l.resolved.Target)
+	return isSameWay && now.IsAtSameSite(&l.resolved) && !errors.Is(err, errUnknownHost)
 }
 
 // acceptsHTML takes no wildcard for an answer: a script that is missing must get 404, and not a page.
@@ -121,12 +82,16 @@ func acceptsHTML(accept string) bool {
 	return weight > 0
 }
 
-// open fills in the lookup's query and answer, for a.site and a.target. position is the box's in the ledger.
-func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup, position object.Version) (err error) {
-	host := fe.hostOf(a)
-	a.presentMark = host.headersMark
+// open fills in the lookup's query and answer, for what it has resolved.
+func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, from source, l *lookup) (err error) {
+	host := &l.resolved.Host
+	if l.resolved.IsForeign {
+		return api.RefuseForeign(ctx, fe.cfg.Reader, fe.cfg.Catalog, &api.Query{Host: host.Host, Excerpt: fe.excerpt}, object.Name(a.path).Bucket())
+	}
+	position := l.resolved.Position
+	a.presentMark = host.HeadersMark
 	a.headersMark = a.presentMark
-	if host.setsEncoding && hasHeader(a.headersBy(host.Rules(), false), "Content-Encoding") {
+	if host.SetsEncoding && hasHeader(a.headersBy(host.Rules(), false), "Content-Encoding") {
 		a.encoding = object.Plain // the file is compressed already
 	}
 	name := a.target.Name
@@ -142,13 +107,19 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		// The path may make sense at a host name that the box has yet to hear of, so catch up before refusing it.
 		l.query = api.Query{}
 		err = cmp.Or(fe.cfg.Catalog.CaughtUp(ctx), err)
-		if !fe.cfg.Catalog.Fresh(ctx) && a.site.Bucket == "" && object.IsHostName(a.site.Host) {
-			_, _ = fe.peek(ctx, api.Query{Name: "any/name", OnlySettings: true}) // an opinion tells of new host names
+		if !fe.cfg.Catalog.Fresh(ctx) && object.IsHostName(host.Host) {
+			return cmp.Or(fe.checkView(ctx, a.host, "", l.proof), err)
 		}
 		return err
 	}
+	fe.resolved(&l.query, a.host)
+	if l.query.Patience > 0 {
+		l.query.Patience = max(l.query.Patience-l.spent, time.Millisecond)
+	}
 	fe.tellOrigin(a, &l.query)
-	l.query.ByOtherPath = a.target.IsFile() && (a.target.Kind != site.Own || a.site.IsFolder(a.path))
+	if a.target.ErrorPage != "" {
+		l.query.StandsFor = []object.Name{a.target.ErrorPage}
+	}
 	err = fe.confirmJar(ctx, l)
 	fe.boundBySite(a, l, position)
 	if l.proof.Cookies != "" && l.query.Version == 0 && (fe.cfg.Gate.IsPrivate(a.target.Name) || fe.hasPassedPrivate(&a.target)) {
@@ -172,18 +143,10 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	default:
 		l.answer, err = fe.openInPlace(ctx, a, l)
 	}
-	if fe.restsOnDoubt(&a.target) {
+	if l.resolved.IsInDoubt && len(a.target.Passed) > 0 {
 		err = markStale(&l.answer, err)
 	}
 	return err
-}
-
-// restsOnDoubt reports whether a recovery may have given up a name that a path has passed over.
-func (fe *Frontend) restsOnDoubt(t *site.Target) bool {
-	return slices.ContainsFunc(t.Passed, func(f site.File) bool {
-		newest, _ := fe.cfg.Catalog.Newest(f.Name)
-		return fe.cfg.Catalog.IsUnconfirmed(newest.Version)
-	})
 }
 
 // markStale marks a read's answer, or its 404.
@@ -242,7 +205,7 @@ func inPlace(q api.Query, name object.Name, a *ask, l *lookup) api.Query {
 	for _, passed := range a.target.Passed {
 		q.Name = passed.Name
 		l.jar.Bound(&q)
-		if !passed.Exists && passed.Name != name {
+		if passed.Name != name {
 			q.StandsFor = append(q.StandsFor, passed.Name)
 		}
 	}
@@ -271,7 +234,7 @@ func (fe *Frontend) openMissing(ctx context.Context, a *ask, l *lookup, own api.
 	answer, err := fe.cfg.Reader.Open(ctx, q)
 	if err == nil && name != own.Name {
 		discard(&answer)
-		return api.Answer{}, &api.PublishedError{Name: name}
+		return api.Answer{}, &api.Outdated{Excerpt: fe.excerpt} // it has just been published
 	}
 	if !isNotFound(err) {
 		return answer, err

@@ -10,7 +10,9 @@ import (
 // screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
 // It leaves alone whatever might be answered without passing the gate, or would give away that a private name exists.
 func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
-	a.site = fe.siteOf(a)
+	if !a.namesBucket {
+		a.site = fe.siteAt(a.host)
+	}
 	name := object.Name(a.site.Name(a.path))
 	if a.site.Route(a.path).Status != 0 {
 		return nil

@@ -8,6 +8,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/frontend/web/site"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -99,7 +100,7 @@ var errFullJar = object.Refuse(object.NotNow, "this client has so many cookies t
 
 // confirmJar holds a client that may have dropped a cookie to the leader's position, unless nothing in its cookies would bear on the read.
 func (fe *Frontend) confirmJar(ctx context.Context, l *lookup) error {
-	if !l.jar.IsFull() || l.query.Version != 0 || fe.cfg.Catalog.Bucket(l.query.Name.Bucket()).NoCookie {
+	if !l.jar.IsFull() || l.query.Version != 0 || l.resolved.Settings.NoCookie {
 		return nil
 	}
 	if !fe.cfg.Catalog.Fresh(ctx) {
@@ -112,7 +113,7 @@ func (fe *Frontend) confirmJar(ctx context.Context, l *lookup) error {
 }
 
 // isSiteLost reports whether a forced recovery gave a position up, and the site has had no release or setting since.
-func (fe *Frontend) isSiteLost(s *hosted, seen object.Version) bool {
+func (fe *Frontend) isSiteLost(s *resolve.Site, seen object.Version) bool {
 	history := fe.cfg.Network.History
 	if seen <= s.Since || history == nil || !history.GivenUp(seen) {
 		return false
@@ -123,12 +124,12 @@ func (fe *Frontend) isSiteLost(s *hosted, seen object.Version) bool {
 // noteTarget enters in the client's cookie how its path came by an answer: the site's number, and the names that were missing.
 func (l *lookup) noteTarget(a *ask) {
 	t := &a.target
-	hostSince := a.site.hostSince
+	hostSince := a.site.HostSince
 	if t.Route.Force {
 		hostSince = t.Since // it hides a file
 	}
-	l.jar.Shown.Note(l.query.Name, a.site.queriesSince)
-	a.site.noteHost(l.jar, hostSince)
+	l.jar.Shown.Note(l.query.Name, a.site.QueriesSince)
+	noteHost(l.jar, &a.site, hostSince)
 	if t.Since > hostSince && t.Since > l.jar.Shown.Position(object.Name(a.site.Name(""))) {
 		l.jar.Shown.Note(object.Name(a.site.Name(siteKey)), t.Since)
 	}
@@ -144,7 +145,7 @@ func (l *lookup) noteTarget(a *ask) {
 }
 
 // noteHost enters in a cookie since when the host name has stood for its bucket, or for none.
-func (s *hosted) noteHost(jar *session.Jar, since object.Version) {
+func noteHost(jar *session.Jar, s *resolve.Site, since object.Version) {
 	jar.Shown.NoteHost(since)
 	if s.Bucket == "" && since != 0 {
 		jar.Shown.NoteHostFreed(since)
@@ -158,7 +159,7 @@ func (l *lookup) noteAnswer(answer *api.Answer) {
 	// or a client that got an old page in a cut would be refused the rest of it.
 	l.jar.Shown.NoteRecord(rec)
 	if rec.Stored != 0 && !answer.Stale {
-		l.jar.Shown.NoteRelease(rec.Name, l.settings.Release)
+		l.jar.Shown.NoteRelease(rec.Name, l.resolved.Settings.Release)
 	}
 }
 
@@ -168,7 +169,7 @@ func (l *lookup) setCookies(add adder) { l.setCookiesBeside(add, 0) }
 // setCookiesBeside has the client remember what it has now seen, if that is anything new.
 // It comes after the answer's other headers, since cookies take only the room that those leave.
 func (l *lookup) setCookiesBeside(add adder, otherBytes int) {
-	if !l.settings.NoCookie {
+	if !l.resolved.Settings.NoCookie {
 		addCookies(add, l.jar, otherBytes)
 	}
 }
@@ -184,13 +185,13 @@ const receiptHeaderBytes = 400
 
 // noteWrite has a publisher read its own writes. A name that is only a bucket and a slash stands for a release.
 func (fe *Frontend) noteWrite(w http.ResponseWriter, r *http.Request, name object.Name, version object.Version) {
-	if fe.cfg.Catalog.Bucket(name.Bucket()).NoCookie {
+	at := fe.resolveAs(resolve.Named, r.Host, string(name))
+	if at.Settings.NoCookie {
 		return
 	}
 	jar := fe.cfg.Network.For(r.UserAgent()).ParseCookies(r.Header["Cookie"]...)
 	jar.Confirmed(max(version, fe.cfg.Catalog.Position()))
 	jar.Shown.Note(name, version)
-	at := fe.siteAt(r.Host)
-	at.noteHost(&jar, at.hostSince)
+	noteHost(&jar, &at.Host, at.Host.HostSince)
 	w.Header()["Set-Cookie"] = jar.SetCookiesBeside(reply.HeaderBytes(w) + len(name) + receiptHeaderBytes)
 }

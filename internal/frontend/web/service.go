@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
@@ -43,7 +44,6 @@ func (fe *Frontend) confirmCall(ctx context.Context, a *ask, l *lookup) (err err
 
 // showRoute has a client remember that its path leads to a service, or that it leads to none.
 func (fe *Frontend) showRoute(add adder, a *ask, l *lookup) {
-	l.settings = fe.cfg.Catalog.Bucket(a.site.Bucket)
 	l.query.Name = a.site.Document(a.path)
 	l.noteTarget(a)
 	l.setCookies(add)
@@ -62,7 +62,7 @@ func (fe *Frontend) beginCall(add adder, a *ask, l *lookup) {
 // callByRule has a service answer a request that is no read, if the site's _redirects lead its path to one.
 func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request, path string) (isAnswered bool) {
 	if r.Method == http.MethodOptions { // a preflight has no cookies, and no effect
-		at := fe.siteAt(r.Host)
+		at := fe.resolveAs(resolve.Literal, r.Host, path).Site
 		return fe.call(w, r, &at, new(api.Routing))
 	}
 	err := fe.readOrCall(w, r, path)
@@ -79,7 +79,7 @@ func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request, path stri
 
 // readOrCall resolves a path, and answers with what that leads to. It begins again if a service turns out to be of a later release than its rule.
 func (fe *Frontend) readOrCall(w http.ResponseWriter, r *http.Request, path string) error {
-	for range maxResolutions {
+	for range api.MaxResolutions {
 		a := ask{path: path, rawQuery: r.URL.RawQuery, isWrite: !isGetOrHead(r.Method)}
 		err := fe.serveRead(w, r, &a)
 		if err != errIsCall {
@@ -96,11 +96,11 @@ func (fe *Frontend) readOrCall(w http.ResponseWriter, r *http.Request, path stri
 			w.Header().Del(name)
 		}
 	}
-	return errUnsettled
+	return new(api.Outdated)
 }
 
 // call hands a request to the service that a site's rules lead it to, and reports whether there is one.
-func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *hosted, routing *api.Routing) bool {
+func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *resolve.Site, routing *api.Routing) bool {
 	if at.Rules() == nil || fe.cfg.Services == nil {
 		return false
 	}
@@ -123,9 +123,4 @@ func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *hosted, rou
 	fe.cfg.Services.ServeHTTP(w, call)
 	r.Body = call.Body
 	return true
-}
-
-// isWritable reports whether a name is one that services write. Such a file hides no service's path, or a caller could make it do so.
-func (fe *Frontend) isWritable(name object.Name) bool {
-	return fe.cfg.Catalog.Bucket(name.Bucket()).Powers.IsWritable(name.Key())
 }

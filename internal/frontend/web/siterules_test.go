@@ -132,7 +132,7 @@ func (allGivenUp) Position() object.Version { return 0 }
 
 func (allGivenUp) HistoryID(object.Version) (object.Version, uint64) { return 0, 0 }
 
-func (allGivenUp) Lent() []object.HistorySpan { return nil }
+func (allGivenUp) Foreseen() []object.HistorySpan { return nil }
 
 func (allGivenUp) Opening(object.Version) object.Version { return 1 }
 

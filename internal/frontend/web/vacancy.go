@@ -24,8 +24,8 @@ func (l *lookup) isRepeatable(a *ask) bool {
 	isOwnFile := a.target.Kind == site.Own && len(a.target.Passed) == 0
 	isBestChoice := !answer.Stale && (answer.Encoding == a.encoding || answer.Record.Variant(a.encoding) == 0)
 	isSmallHit := answer.Source == api.FromBox && 0 < answer.Span.Length && answer.Span.Length <= object.ChunkBytes
-	mayExpire := l.settings.Origin != "" || answer.Record.Origin != nil
-	isPrivate := l.settings.Private || answer.Private
+	mayExpire := l.resolved.Settings.Origin != "" || answer.Record.Origin != nil
+	isPrivate := l.resolved.Settings.Private || answer.Private
 	return isOwnFile && isBestChoice && isSmallHit && !mayExpire && !isPrivate
 }
 
@@ -47,7 +47,7 @@ func (r *ReadyAnswers) draft(a *ask, l *lookup) *readyAnswer {
 		version:       rec.Version,
 		stored:        stored,
 		siteBucket:    a.site.Bucket,
-		noCookie:      l.settings.NoCookie,
+		noCookie:      l.resolved.Settings.NoCookie,
 	}
 	for name, value := range rec.Meta {
 		if a.passesOn(name) {

@@ -60,10 +60,13 @@ type Config struct {
 // A Frontend serves the HTTP interface. It routes by hand, because http.ServeMux
 // would redirect a key with a doubled slash to another key.
 type Frontend struct {
-	cfg      Config
-	releases parsedReleases
-	// formerReleases are apart, so that an old page does not make the next read parse the present rules again.
-	formerReleases parsedReleases
+	cfg Config
+	// excerpt is what cfg.Catalog is a view of, or nil if that is the box's own.
+	excerpt  *object.Excerpt
+	releases *parsedReleases
+	// The releases of excerpts, and former ones, are apart, so that they don't make the next read
+	// parse the box's present rules again.
+	excerptReleases, formerReleases *parsedReleases
 	// shed and siteShed are nearly every answer of a flooded box, whose reads have only the CPU that
 	// they leave.
 	shed, siteShed reply.Prepared
@@ -73,9 +76,12 @@ type Frontend struct {
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
 	return &Frontend{
-		cfg:      cfg,
-		shed:     reply.Prepare(admission.ErrShed),
-		siteShed: reply.Prepare(admission.ErrSiteShed),
+		cfg:             cfg,
+		releases:        new(parsedReleases),
+		excerptReleases: &parsedReleases{isOfExcerpts: true},
+		formerReleases:  new(parsedReleases),
+		shed:            reply.Prepare(admission.ErrShed),
+		siteShed:        reply.Prepare(admission.ErrSiteShed),
 	}
 }
 
@@ -170,7 +176,7 @@ func (fe *Frontend) BucketOf(r *http.Request) string {
 	own, isOwn := strings.CutPrefix(path, "-/")
 	if !isOwn {
 		at := fe.siteAt(r.Host)
-		return at.bucketOf(path)
+		return at.BucketOf(path)
 	}
 	_, name, _ := strings.Cut(own, "/")
 	if strings.HasPrefix(path, signedPrefix) {

@@ -10,6 +10,7 @@ import (
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -22,9 +23,9 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err != nil {
 		return err
 	}
-	site := fe.siteAt(r.Host)
-	ctx = caller.Via(ctx, object.RouteAt(site.Host, site.Bucket))
-	name, err := object.ParseName(site.Name(path))
+	at := fe.resolveAs(resolve.Literal, r.Host, path)
+	ctx = caller.Via(ctx, at.Route())
+	name, err := object.ParseName(string(at.Target.Name))
 	if err != nil {
 		return err
 	}
@@ -60,7 +61,7 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 			return err
 		}
 		fe.cfg.Catalog.Fresh(ctx)
-		if fe.siteAt(r.Host).Bucket != site.Bucket {
+		if api.BucketAtHost(fe.cfg.Catalog, r.Host) != at.Host.Bucket {
 			return object.ErrRouteChanged
 		}
 		return fe.cfg.Keyring.Recheck(grant)

@@ -48,27 +48,33 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 
 // RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
 func (c *Catalog) RulesSince(bucket string) (since object.Version) {
-	settings := c.Bucket(bucket)
+	c.store.View(func(v *tables.View) { since = rulesSince(v, bucket, new(c.Bucket(bucket))) })
+	return since
+}
+
+func rulesSince(v *tables.View, bucket string, settings *object.Bucket) (since object.Version) {
 	if settings.Rules != nil && settings.Rules.RuleFiles != (object.RuleFiles{}) {
 		return cmp.Or(settings.Rules.Since, settings.Release)
 	}
 	prefix := formerRulesPrefix(bucket)
-	c.store.View(func(v *tables.View) {
-		v.Ascend(releases, prefix, func(key string, _ []byte) bool {
-			end, isOurs := strings.CutPrefix(key, prefix)
-			if isOurs {
-				since = object.Version(binary.BigEndian.Uint64([]byte(end)))
-			}
-			return isOurs
-		})
+	v.Ascend(releases, prefix, func(key string, _ []byte) bool {
+		end, isOurs := strings.CutPrefix(key, prefix)
+		if isOurs {
+			since = object.Version(binary.BigEndian.Uint64([]byte(end)))
+		}
+		return isOurs
 	})
 	return since
 }
 
 // FilesOf gives the staged versions of a bucket's present release, in order.
-func (c *Catalog) FilesOf(bucket string) []object.Version {
-	var present history
-	c.store.View(func(v *tables.View) { present, _ = get[history](v, releases, bucket) })
+func (c *Catalog) FilesOf(bucket string) (files []object.Version) {
+	c.store.View(func(v *tables.View) { files = filesOfRelease(v, bucket) })
+	return files
+}
+
+func filesOfRelease(v *tables.View, bucket string) []object.Version {
+	present, _ := get[history](v, releases, bucket)
 	for i := 1; i < len(present.Files); i++ {
 		present.Files[i] += present.Files[i-1]
 	}

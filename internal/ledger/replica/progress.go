@@ -27,7 +27,8 @@ type Progress struct {
 	Note string
 }
 
-// A progressRecord is the file's content, before a checksum. retiredBytes and the latest loan follow it. All are overwritten in place, within one sector.
+// A progressRecord is the file's content, before a checksum. It is overwritten in place, within
+// one sector. Earlier builds kept more after it.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -36,14 +37,10 @@ type progressRecord struct {
 	Boot            [8]byte
 }
 
-// retiredBytes are where earlier builds kept two more records.
-const retiredBytes = 24 + crc32.Size + 8 + crc32.Size
-
 type progressFile struct {
 	mu     sync.Mutex
 	file   *os.File // nil if there is none
 	record progressRecord
-	loan   latestLoan
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -57,10 +54,9 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	found, rest, intact := cutChecked[progressRecord](data)
+	found, _, intact := cutChecked[progressRecord](data)
 	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
-		f.loan, _, _ = cutChecked[latestLoan](rest[min(retiredBytes, len(rest)):])
 	}
 	if !p.isThisBoot(f.record) {
 		f.record.Boot = p.bootMark()
@@ -121,8 +117,7 @@ func (f *progressFile) update(change func()) error {
 	if f.file == nil {
 		return nil
 	}
-	data := append(appendChecked(nil, f.record), make([]byte, retiredBytes)...)
-	if _, err := f.file.WriteAt(appendChecked(data, f.loan), 0); err != nil {
+	if _, err := f.file.WriteAt(appendChecked(nil, f.record), 0); err != nil {
 		return err
 	}
 	return f.file.Sync()

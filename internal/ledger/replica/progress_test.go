@@ -27,29 +27,6 @@ func TestProgressThatAnEarlierBuildRecordedStillCounts(t *testing.T) {
 	}
 }
 
-// That build kept a trail and a date before the loan.
-func TestALoanThatAnEarlierBuildNotedInTheProgressStillCounts(t *testing.T) {
-	want := latestLoan{Serial: 3, Furthest: 12}
-	data := appendChecked(nil, progressRecord{Origin: 7, Written: 9, Synced: 9})
-	data = appendChecked(data, [3]uint64{9, 5, 0})
-	data = appendChecked(appendChecked(data, int64(1e18)), want)
-	p := Progress{Path: filepath.Join(t.TempDir(), "progress")}
-	if err := os.WriteFile(p.Path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	for _, writer := range []string{"that build", "this one"} {
-		f, err := openProgress(p, 7)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if f.loan != want {
-			t.Errorf("as %s wrote it, the loan is %+v", writer, f.loan)
-		}
-		must(t, f.advance(7, 10))
-		f.close()
-	}
-}
-
 func TestWhatAReplicaHasShownIsInItsProgressAfterAPowerCut(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "progress")
 	r := openIn(t, t.TempDir(), Progress{Path: path, Boot: "one"})

@@ -120,10 +120,10 @@ func (e *Engine) review(reads int) (quiet bool) {
 	e.mu.Unlock()
 
 	for _, c := range reminders {
-		isLent := c.Piece.Version > e.Catalog.Position() // so the catalogue lacks it, but not for having erased it
+		isAhead := c.Piece.Version > e.Catalog.Position() // so the catalogue lacks it, but not for having erased it
 		rec, ok := e.Catalog.Lookup(c.Piece.Version)
 		e.mu.Lock()
-		if !ok && !isLent || e.Cache.OnFloor(rec) {
+		if !ok && !isAhead || e.Cache.OnFloor(rec) {
 			e.dissolveLocked(c.Piece, "it is no longer needed")
 		} else {
 			e.syncLocked(c.Piece)

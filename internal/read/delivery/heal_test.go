@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,7 +36,14 @@ func (l *lateLedger) Fresh(context.Context) bool {
 
 func (l *lateLedger) Advertised() object.Version { return object.Version(l.advertised.Load()) }
 
-func (l *lateLedger) Opinion(object.Name) object.Opinion { return object.Opinion(l.opinion.Load()) }
+// Excerpt is from beyond a recovery, so it only says whether anything has changed.
+func (l *lateLedger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Excerpt {
+	opinion := version.Opinion(l.opinion.Load())
+	if opinion == version.NoOpinion || urgency == object.AskNever {
+		return nil
+	}
+	return &object.Excerpt{Topic: topic, IsUnchanged: opinion == version.Unchanged, Until: time.Now().Add(time.Second)}
+}
 
 func (l *lateLedger) Awake() time.Duration { return time.Duration(l.awake.Load()) }
 
@@ -82,11 +90,11 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait < version.VisibleIn-time.Second || o.wait >= version.VisibleIn {
 			t.Errorf("with neither entries nor an opinion to be had, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}
-		late.opinion.Store(int64(object.Unchanged))
+		late.opinion.Store(int64(version.Unchanged))
 		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || o.wait > 0 {
 			t.Errorf("told that the name had not changed, it served version %d after %v", o.Record.Version, o.wait)
 		}
-		late.opinion.Store(int64(object.Changed))
+		late.opinion.Store(int64(version.Changed))
 		if o := r.try("c0", api.Query{Name: "b/map"}); o.err == nil || object.AsRefusal(o.err).Reason != object.NotNow {
 			t.Errorf("knowing that it was behind, it answered with version %d (%v)", o.Record.Version, o.err)
 		}
@@ -103,11 +111,8 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 // A pageIsNews ledger is told that one name has changed, and no other.
 type pageIsNews struct{ *lateLedger }
 
-func (pageIsNews) Opinion(name object.Name) object.Opinion {
-	if name == "b/new-page" {
-		return object.Changed
-	}
-	return object.Unchanged
+func (pageIsNews) Excerpt(topic object.Topic, _ object.Urgency) *object.Excerpt {
+	return &object.Excerpt{Topic: topic, IsUnchanged: !slices.Contains(topic.Names(), "b/new-page"), Until: time.Now().Add(time.Second)}
 }
 
 func TestABoxThatIsBehindGivesNoFallbackForANameThatItIsToldHasChanged(t *testing.T) {

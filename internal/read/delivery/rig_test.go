@@ -261,13 +261,11 @@ func (r *rig) Fresh(context.Context) bool { return true }
 
 func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
-func (r *rig) Opinion(object.Name) object.Opinion { return object.NoOpinion }
+func (r *rig) Excerpt(object.Topic, object.Urgency) *object.Excerpt { return nil }
 
-func (r *rig) Loan(object.Name) *object.Loan { return nil }
+func (r *rig) Terms(object.Topic) object.Terms { return object.Terms{} }
 
-func (r *rig) Keep(object.Name, *object.Loan) error { return nil }
-
-func (r *rig) Kept(object.Name) ([]object.Loan, error) { return nil, nil }
+func (r *rig) Bucket(string) object.Bucket { return object.Bucket{} }
 
 func (r *rig) Rejoined() time.Time { return time.Time{} }
 

@@ -3,12 +3,10 @@ package version
 import (
 	"testing"
 	"time"
-
-	"harborline.example/tidewater/internal/object"
 )
 
 func TestABoxThatHasJustStartedServesNoVersionThatItKnowsToBeOld(t *testing.T) {
-	e := Evidence{LagSigns: LagSigns{Advertised: 2, Awake: time.Second, Opinion: object.Changed}}
+	e := Evidence{LagSigns: LagSigns{Advertised: 2, Awake: time.Second, Opinion: Changed}}
 	stepAfter := func(waited time.Duration) string {
 		e.Waited = Age{Wall: waited, Listened: waited}
 		return describe(Decide(Query{Name: "b/map"}, history("p"), e))

@@ -2,7 +2,7 @@
 //
 // A read gets the newest version, unless there is evidence of a cut. Then it gets the newest that is in reach, marked stale,
 // and never one older than its client has seen. Being slow is no such evidence: a box that is only late waits,
-// unless a trusted box says that the name has not changed.
+// unless it has a trusted box's excerpt, or that shows that nothing has changed.
 // But bytes that boxes claim, and have not sent when the read's time is up, count as out of reach, unless the link explains it.
 package version
 
@@ -133,9 +133,22 @@ type LagSigns struct {
 	Starved bool
 	// LastPeerAhead is the time since a box answered that it was fresh, or ahead of this one.
 	LastPeerAhead Age
-	// Opinion is a trusted box's, on the name that is read.
-	Opinion object.Opinion
+	// ByExcerpt is set if the catalogue that the read goes by is a trusted box's recent excerpt.
+	ByExcerpt bool
+	// LacksView is set if an excerpt has led the request to names that it says nothing of.
+	LacksView bool
+	// Opinion is what an excerpt that the read can't go by says of the box's own catalogue.
+	Opinion Opinion
 }
+
+// An Opinion says whether the entries that a box lacks bear on a read.
+type Opinion int
+
+const (
+	NoOpinion Opinion = iota
+	Unchanged
+	Changed
+)
 
 // MayBeInReach reports whether newer entries than a position may be in reach.
 func (s LagSigns) MayBeInReach(position object.Version) bool {
@@ -224,6 +237,12 @@ func (e Evidence) UntilLastSearch() time.Duration {
 
 func choose(q Query, c Catalog, e Evidence) Step {
 	position := c.Position()
+	if e.LacksView {
+		if e.MayBeInReach(position) && e.Waited.Wall < ledgerWait {
+			return Step{Action: Wait, Position: position}
+		}
+		return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
+	}
 	if !e.Fresh && e.late(position) && !e.isSpared(q, c) {
 		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
@@ -269,24 +288,26 @@ func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
 
 // late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
-	owed := !e.JustRejoined && (e.Awake > justWoken || e.Opinion == object.Changed || e.Waited.Wall < EvidenceLife)
+	owed := !e.JustRejoined && (e.Awake > justWoken || e.Opinion == Changed || e.Waited.Wall < EvidenceLife)
 	return e.Advertised > position && owed || e.starvedOfNews()
 }
 
-// isSpared reports whether a read at a late box need not wait: its name has not changed, and it can be answered as it is.
-// Catching up would still save any other from a refusal, or from an older version when the newest has only moved.
+// isSpared reports whether a read at a late box need not wait: its view is as good as the newest,
+// and answers it. No view but the box's own, confirmed, can say that a name was never published.
+// After a miss, only an excerpt says where a version that has not changed has moved to.
 func (e Evidence) isSpared(q Query, c Catalog) bool {
-	if e.Opinion != object.Unchanged || e.Misses > 0 {
+	if !e.ByExcerpt && (e.Opinion != Unchanged || e.Misses > 0) {
 		return false
 	}
 	_, known := c.Newest(q.Name)
-	return known && max(q.MinVersion, q.MinPosition) <= c.Position()
+	isAnswered := known || q.OnlySettings || q.Version != 0
+	return isAnswered && max(q.Version, q.MinVersion, q.MinPosition) <= c.Position()
 }
 
 // knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or it is
 // being answered and is too starved to ask. Any other box that can't catch up is as good as cut off, and serves as in a cut.
 func (e Evidence) knowsBetter(position object.Version) bool {
-	return e.Opinion == object.Changed || e.Starved && e.Advertised > position
+	return e.Opinion == Changed || e.Starved && e.Advertised > position
 }
 
 func (e Evidence) catchUp(position, to object.Version) Step {
@@ -303,7 +324,7 @@ func exact(q Query, c Catalog, e Evidence) Step {
 	}
 	if position := c.Position(); q.Version > position && (!e.Fresh || mayExist(q, position)) {
 		if !e.Fresh && e.Advertised >= q.Version && e.Waited.Wall < ledgerWait {
-			return Step{Action: Wait, Position: position} // it is on its way, or will be lent
+			return Step{Action: Wait, Position: position} // it is on its way, or an excerpt is
 		}
 		return e.catchUp(position, q.Version)
 	}
@@ -421,12 +442,6 @@ func Candidates(q Query, c Catalog, rec object.Record) iter.Seq[object.Record] {
 // Older is the version before rec, if the client may be given it.
 func Older(q Query, c Catalog, rec object.Record) (object.Record, bool) {
 	previous, replacedAt := rec.Fallback()
-	if lent, ok := c.(*withLoans); ok && rec.Version > lent.Catalog.Position() {
-		previous = lent.before(q, rec)
-		replacedAt = rec.Version
-	} else if ok && lent.followsErasure(rec) {
-		previous = 0
-	}
 	if q.Version != 0 || previous == 0 || previous < q.MinVersion || replacedAt <= q.MinPosition {
 		return object.Record{}, false
 	}

@@ -79,7 +79,7 @@ func misses(v object.Version) func(*read) {
 	return func(r *read) { r.Miss(Step{Record: object.Record{Version: v}}, false) }
 }
 
-func isTold(o object.Opinion) func(*read) { return func(r *read) { r.Opinion = o } }
+func isTold(o Opinion) func(*read) { return func(r *read) { r.Opinion = o } }
 
 // stalls is a fetch that was allowed so long, and brought nothing.
 func stalls(v object.Version, allowed time.Duration) func(*read) {
@@ -116,15 +116,15 @@ func TestScripts(t *testing.T) {
 		"a box that has heard that it is behind waits": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {after(8 * s), "wait"}, {catchesUp("pp"), "serve 2"}}},
 		"but not for a name that has not changed": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{begins, "wait"}, {isTold(object.Unchanged), "serve 1 stale"}}},
+			{begins, "wait"}, {isTold(Unchanged), "serve 1 stale"}}},
 		"unless it doesn't know the name, which catching up would turn into a 404": {read{Query: Query{}, Evidence: behind(time.Hour), history: "x"}, []line{
-			{isTold(object.Unchanged), "wait"}, {catchesUp("xx"), "confirm"}}},
+			{isTold(Unchanged), "wait"}, {catchesUp("xx"), "confirm"}}},
 		"or the client has seen further": {read{Query: Query{MinPosition: 2}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{isTold(object.Unchanged), "wait"}, {after(2 * s), "wait"}, {catchesUp("px"), "serve 1"}}},
+			{isTold(Unchanged), "wait"}, {after(2 * s), "wait"}, {catchesUp("px"), "serve 1"}}},
 		"or it finds no copy, since the entries may say where they have gone": {read{Query: Query{}, Evidence: behind(time.Hour), history: "pp"}, []line{
-			{func(r *read) { r.Advertised = 3 }, "wait"}, {isTold(object.Unchanged), "serve 2 stale"}, {misses(2), "wait"}, {after(9 * s), "seek 2"}}},
+			{func(r *read) { r.Advertised = 3 }, "wait"}, {isTold(Unchanged), "serve 2 stale"}, {misses(2), "wait"}, {after(9 * s), "seek 2"}}},
 		"and for one that has, no longer than the promise": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
+			{isTold(Changed), "wait"}, {after(10 * s), "not now"}}},
 		"one that gets neither entries nor an opinion is as good as cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{after(8 * s), "wait"}, {after(9 * s), "serve 1 stale"}}},
 		"nor for what proves not to be had": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
@@ -244,12 +244,12 @@ func TestScripts(t *testing.T) {
 			Query:    Query{Version: 1},
 			Evidence: behind(time.Hour),
 			history:  "p",
-		}, []line{{begins, "wait"}, {isTold(object.Unchanged), "serve 1"}}},
+		}, []line{{begins, "wait"}, {isTold(Unchanged), "serve 1"}}},
 		"a version by its number is refused once its name is known to have changed": {read{
 			Query:    Query{Version: 1},
 			Evidence: behind(time.Hour),
 			history:  "p",
-		}, []line{{isTold(object.Changed), "wait"}, {after(10 * s), "not now"}}},
+		}, []line{{isTold(Changed), "wait"}, {after(10 * s), "not now"}}},
 		"and has no stand-in": {read{Query: Query{Version: 2}, Evidence: fresh, history: "pp"}, []line{
 			{misses(2), "seek 2"}, {finds(Search{Found: 1}), "not now"}}},
 		"one just ahead may exist": {read{

@@ -34,8 +34,8 @@ const KindLedgerFormat Kind = 130
 // A voter's log, for one that has restarted.
 const KindLedgerLend Kind = 35
 
-// The ledger's word on one name.
-const KindLedgerConsult Kind = 36
+// A trusted box's excerpt of the catalogue, for one that is behind. 36 was in use before format 6.
+const KindLedgerExcerpt Kind = 230
 
 // A forced recovery's order to stop the epoch that it is to follow.
 const KindLedgerHalt Kind = 39

@@ -6,20 +6,20 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// The lent version, 450, is from before the two ledgers parted.
-func TestABorrowerKnowsAnotherLedgersVersionByTheHistorySpansThatItsLoanSpans(t *testing.T) {
+// The excerpt's version, 450, is from before the two ledgers parted.
+func TestALateBoxKnowsAnotherLedgersVersionByTheHistorySpansOfItsExcerpt(t *testing.T) {
 	behind := ledger{position: 400, elections: []object.Version{100}}
-	lender := ledger{position: 900, elections: []object.Version{100, 500}}
-	var lent []object.HistorySpan
+	trusted := ledger{position: 900, elections: []object.Version{100, 500}}
+	var foreseen []object.HistorySpan
 	for _, through := range []object.Version{499, 900} {
-		from, id := lender.HistoryID(through)
-		lent = append(lent, object.HistorySpan{ID: id, From: from, Through: through})
+		from, id := trusted.HistoryID(through)
+		foreseen = append(foreseen, object.HistorySpan{ID: id, From: from, Through: through})
 	}
 	for _, elections := range [][]object.Version{{100}, {100, 550}} {
 		for kind, c := range everyKindOfJar() {
 			c.history = ledger{position: 900, elections: elections}
 			c.ask("app/map", 600)()
-			c.history = borrower{ledger: behind, lent: lent}
+			c.history = lateBox{ledger: behind, foreseen: foreseen}
 			if got := c.minVersion("app/map"); got != 600 {
 				t.Errorf("%s, after elections at %v, would be given version %d", kind, elections, got)
 			}

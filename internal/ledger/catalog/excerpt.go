@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/ledger/tables"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// maxTraced bounds the older records that one excerpt looks at. It is a day of a name that is
+	// published every five minutes.
+	maxTraced = 288
+	// maxSpans bounds the elections that an excerpt reaches back across, at 20 bytes each.
+	maxSpans = 128
+)
+
+// Excerpt gives all that the catalogue has about a topic. One view covers it, so it is all of one
+// position. Its Spans lead back to the history span that has an ID, if they can.
+func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt {
+	x := &object.Excerpt{Topic: topic}
+	c.store.View(func(v *tables.View) {
+		x.AsOf = c.Position()
+		x.Terms = c.terms(v, topic)
+		x.Spans = c.spansBackTo(v, historyID)
+		release := x.Bucket(topic.Name.Bucket()).Settings.Release
+		var files []object.Version
+		steps := maxTraced
+		for _, name := range topic.Names() {
+			entry := excerptEntry(v, name, &steps)
+			if stored := entry.Newest.Stored; stored != 0 {
+				if files == nil && entry.Newest.Version < release {
+					files = filesOfRelease(v, name.Bucket())
+				}
+				entry.IsInRelease = entry.Newest.Version >= release || slices.Contains(files, stored)
+			}
+			x.Entries = append(x.Entries, entry)
+			x.Staged = appendStaged(x.Staged, v, &entry.Newest)
+		}
+		if topic.Version != 0 {
+			x.Numbered, _ = at(v, topic.Name, topic.Version)
+			x.Staged = appendStaged(x.Staged, v, &x.Numbered)
+		}
+	})
+	return x
+}
+
+// Terms is the part of Excerpt that has the settings.
+func (c *Catalog) Terms(topic object.Topic) (terms object.Terms) {
+	c.store.View(func(v *tables.View) { terms = c.terms(v, topic) })
+	return terms
+}
+
+func (c *Catalog) terms(v *tables.View, topic object.Topic) (terms object.Terms) {
+	terms.Owner, _ = c.BucketAt(topic.Host)
+	if terms.Owner == "" {
+		terms.HostFreed = c.HostFreed(topic.Host)
+	}
+	needsTokens := topic.Name != "" && topic.Name.Key() == "" // a listing always does
+	for _, name := range slices.Compact([]string{terms.Owner, topic.Name.Bucket()}) {
+		if name == "" {
+			continue
+		}
+		settings := c.Bucket(name)
+		needsTokens = needsTokens || settings.HasPrivate()
+		terms.Buckets = append(terms.Buckets, object.BucketTerms{Name: name, Settings: settings, RulesSince: rulesSince(v, name, &settings)})
+	}
+	if needsTokens {
+		terms.Revoked = revokedTokens(v)
+	}
+	return terms
+}
+
+func revokedTokens(v *tables.View) (ids []string) {
+	v.Ascend(settings, object.TokenPrefix, func(key string, value []byte) bool {
+		id, isToken := strings.CutPrefix(key, object.TokenPrefix)
+		if isToken && access.IsRevocation(value) {
+			ids = append(ids, strings.Clone(id))
+		}
+		return isToken
+	})
+	return ids
+}
+
+// excerptEntry follows a name back until it meets a deletion or an erasure, or steps run out.
+func excerptEntry(v *tables.View, name object.Name, steps *int) (entry object.ExcerptEntry) {
+	rec, found := before(v, name, anyVersion)
+	if !found {
+		entry.Forgotten, _ = get[object.Version](v, horizons, name.Bucket())
+		return entry
+	}
+	entry.Newest = rec
+	for found && !rec.Deleted {
+		entry.Oldest = rec.Version
+		if rec.Previous == 0 || *steps == 0 {
+			break
+		}
+		*steps--
+		rec, found = at(v, name, rec.Previous)
+	}
+	return entry
+}
+
+func appendStaged(staged []object.Record, v *tables.View, rec *object.Record) []object.Record {
+	for _, version := range [...]object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip} {
+		variant, found := get[object.Record](v, records, numberKey(version))
+		if found {
+			staged = append(staged, withHolders(v, variant))
+		}
+	}
+	return staged
+}
+
+// spansBackTo lists history spans, the latest first. It stops at a recovery.
+func (c *Catalog) spansBackTo(v *tables.View, id uint64) (spans []object.HistorySpan) {
+	for through := c.Position(); through > 0 && len(spans) < maxSpans && !c.GivenUp(through); {
+		span := c.historyAt(v, through)
+		if span.ID == 0 {
+			break
+		}
+		spans = append(spans, object.HistorySpan{ID: span.ID, From: span.From, Through: through})
+		if span.ID == id {
+			break
+		}
+		through = span.From - 1
+	}
+	return spans
+}
