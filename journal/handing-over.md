@@ -52,4 +52,5 @@ time that it needs. Before, the lead went to a starved voter in five runs of fiv
 - The ten minutes between moves ride on heartbeats, and not in an entry. That needs no format, and only the restart of every voter forgets them.
 - A slow disk still costs the lead within a second or two, since the others' disks are measured to be ahead. But a write's time no longer counts if the box's
   lateness explains it, or a starved leader would take itself for one with a slow disk.
-- The cost: a leader whose commits take just under 2 s stays.
+- The cost: a leader whose commits take under 2 s stays. [The runs](handing-over-runs.md) marked "before" show what that means: publishes of about 1 s with a tenth
+  of its processor, and 2 s on a bad cable, where a move had made them 0.2 s. Those were not run again.
