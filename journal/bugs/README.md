@@ -96,14 +96,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
 | [publish-flood-never-ends](publish-flood-never-ends.md) | a flood of 15 s stopped a box's publishing for good |
 | [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
-| [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |
-| [old-build-acknowledges-what-the-others-refuse](old-build-acknowledges-what-the-others-refuse.md) | in mid-upgrade, a box on 0.2.0 goes by a catalogue of its own |
-| [one-large-release-deletes-every-held-file](one-large-release-deletes-every-held-file.md) | a rule erased one large file, and the whole trash went |
-| [open-upload-deletes-what-a-rule-releases-meanwhile](open-upload-deletes-what-a-rule-releases-meanwhile.md) | what a rule erased during a passing shortage took the place of older trash |
 | [power-cut-on-a-slow-disk-takes-back-a-served-version](power-cut-on-a-slow-disk-takes-back-a-served-version.md) | a box whose disk is slow to sync can go back a version |
-| [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
 | [repair-calls-a-good-disk-sick](repair-calls-a-good-disk-sick.md) | sound copies were called corrupt, and their disk sick |
-| [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
 | [revocations-take-the-last-trash](revocations-take-the-last-trash.md) | two quick revocations could take both copies of a trash file |
 | [rollback-in-mid-upgrade-refuses-publishes](rollback-in-mid-upgrade-refuses-publishes.md) | a message for `lost+found`'s order could turn a publish into a 503 |
 | [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid |
