@@ -20,6 +20,9 @@ The plan found ten too few, so all twelve played. That took 24 core-hours. Every
 At 10 reads a second an ordinary box sent 220 to 239 messages and took 8.5 to 8.9% of a core. Among 4,000 it was 237 and 8.4%, so **400 boxes do show an ordinary box's work.**
 They don't show its handshakes, which were 0.3 a second and not 2.1.
 
+A second rehearsal asks what the first could not, since the napping trial and the product's cures came after it: does leaving out the most robbed machines
+keep theft out of a run, and what does a box now cost? That sets the number of machines for 4,000. It has the same workload, on twelve machines chosen from 14.
+
 ## One chair
 
 Machines used to meet three times, over connections that only waited, and then had ten seconds for work that could take longer.
@@ -58,6 +61,9 @@ twelve lost over 40%. No test before the start prevents that. The report names e
 A fit to 372 ordinary boxes gave 6.7% of a core, 8% shared by the site, and 0.1% for each read a second. The old weights had the same proportions, so they stay.
 Trusted boxes had been planned as ordinary ones, and cost 15 to 41%: they now have a weight, as do publishes. Load is dealt by each machine's measured speed.
 The plan's forecast of busy cores was a fifth too high, and is now scaled to this run. It must be fitted again once a box is cheaper.
+
+**The limit on disks had kept the plan from balancing at all.** With disks of 559 MB, 22.5 GB is 40 boxes, and 100 machines must then have 40 each, however busy.
+The busiest is forecast at 174%. With 28 GB it is 91%, and machines have 16 to 50 boxes. That promises more disk than there is, but the rehearsal's boxes filled under a third of theirs.
 
 ## A packet's cost
 

@@ -78,6 +78,9 @@ func describePlan(out io.Writer, expected span.Forecast, used, spare []span.Mach
 		fmt.Fprintf(out, "That is too full: %.0f%% would take %.0f such machines.\n",
 			100*plannedBusy, math.Ceil(float64(len(used))*expected.Mean/plannedBusy))
 	}
+	if expected.Busiest > 1 {
+		fmt.Fprintln(out, "The busiest would saturate: add machines, or raise --disk-gb so that quiet boxes can be packed closer.")
+	}
 	for _, m := range spare {
 		fmt.Fprintf(out, "Not used: %s, with %.0f%% stolen and %.1f cores.\n", m.Name, 100*m.Stolen, m.Cores)
 	}
