@@ -21,7 +21,7 @@ At 10 reads a second an ordinary box sent 220 to 239 messages and took 8.5 to 8.
 They don't show its handshakes, which were 0.3 a second and not 2.1.
 
 A second rehearsal asks what the first could not, since the napping trial and the product's cures came after it: does leaving out the most robbed machines
-keep theft out of a run, and what does a box now cost? That sets the number of machines for 4,000. It has the same workload, on twelve machines chosen from 14.
+keep theft out of a run, and what does a box now cost? That sets the number of machines for 4,000. It has the same workload, on the sound machines among 14.
 
 ## One chair
 
@@ -106,6 +106,22 @@ An operator's boxes each have cores of their own, so their first import should b
 Here a publisher took about 100 objects of 180 KB a second, with up to 192 in flight, for about 0.8 of a core.
 
 Writing floor files and a snapshot straight to the disks would take about 30 s. It was set aside: the lab would have to forge what trusted boxes sign, in each new format, and would no longer test an import.
+
+## The second rehearsal
+
+Of 14 machines, six lost 17 to 42% in the trial. The other eight were half as fast again as the first rehearsal's, so those played. It took 8 core-hours.
+**Two of them still lost over a tenth in the run,** 17% and 12%, but none lost the 40% seen before. The forecast was 86% busy, and their peaks were 80 to 94%.
+
+| when calm, each second | `56b90e6c` | `59ee423e` | aim |
+| --- | --: | --: | --: |
+| an ordinary box's messages | 220 | 137 | 60 |
+| its handshakes | 0.31 | 0.29 | 0.2 |
+| its share of a core, on machines of unlike speed | 8.5% | 5.9% | 3% |
+| a voter's messages | 907 | 353 | |
+| the leader's, which is also the busiest publisher | 1,890 | 1,742 | |
+
+The preload ran at 790 objects a second. With a tenth of the boxes starved and the leader killed, the lead moved once, and the healthy sites' p99 was 231 ms, against 401 when calm.
+Both rehearsals broke `visible` while boxes were starved: the judge excuses no overload. The lab called itself a bottleneck in both, so their waits are not the product's.
 
 ## Starved boxes in simulation
 
