@@ -43,6 +43,7 @@ and at a site 12.6 to 13.9 before and 9.2 to 12.8 after.
 ## What was given up
 Loans were synced before they were used, with a register on the other disk. An excerpt is only in memory, until the catalogue has overtaken it.
 So a box that is cut off again, and then restarts or is asked by another URL, serves its own older version, marked stale, and refuses the clients that saw the newer.
+Until a restart it refuses, by any URL, a name that an excerpt has shown to be deleted.
 Keeping excerpts on disk would not close that, since they go by request and not by name.
 
 Services and origins are still run by the box's own catalogue. They take an excerpt's record only if its settings are the box's own, which is what a loan did.

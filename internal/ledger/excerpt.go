@@ -13,6 +13,9 @@ func (l *Ledger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Exc
 	return l.excerpts.Excerpt(topic, urgency)
 }
 
+// DeletedAt is the position of the last deletion of a name that an excerpt has shown, or zero.
+func (l *Ledger) DeletedAt(name object.Name) object.Version { return l.excerpts.DeletedAt(name) }
+
 // Terms are this box's own settings for a topic.
 func (l *Ledger) Terms(topic object.Topic) object.Terms { return l.catalog.Terms(topic) }
 

@@ -31,4 +31,4 @@ func (r Route) Holds(owner string, settings Bucket) bool {
 }
 
 // ErrRouteChanged refuses a write whose Route no longer holds.
-var ErrRouteChanged = Refuse(NotNow, "this host name now stands for another bucket, or has other rules, so nothing was changed; try again")
+var ErrRouteChanged = Refuse(NotNow, "this host name now stands for another bucket, or has other rules, so nothing was written; try again")

@@ -50,6 +50,8 @@ type Catalog interface {
 	Advertised() object.Version
 	// Excerpt is the last that a trusted box has sent about a topic, or nil. It does not block.
 	Excerpt(object.Topic, object.Urgency) *object.Excerpt
+	// DeletedAt is the position of the last deletion of a name that any excerpt has shown, or zero.
+	DeletedAt(object.Name) object.Version
 	// Terms and Bucket are the box's own settings.
 	Terms(object.Topic) object.Terms
 	Bucket(name string) object.Bucket

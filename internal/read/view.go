@@ -17,6 +17,9 @@ import (
 func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.known = s.Catalog
 	s.excerpt = nil
+	e.ByExcerpt = false
+	e.LacksView = false
+	e.Ahead = 0
 	if e.Fresh && q.Excerpt == nil {
 		return nil
 	}
@@ -25,8 +28,7 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 		return new(api.Outdated)
 	}
 	x := s.latestExcerpt(q, e.MayBeInReach(position))
-	e.ByExcerpt = false
-	e.LacksView = q.Excerpt != nil
+	e.LacksView = q.Excerpt != nil || s.wouldUndelete(q, position)
 	if x == nil {
 		return nil
 	}
@@ -45,8 +47,15 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.known = version.InExcerpt(x, s.Catalog)
 	s.excerpt = x
 	e.ByExcerpt = isLive
-	e.LacksView = false
+	e.Ahead = x.AsOf - position
+	e.LacksView = s.wouldUndelete(q, x.AsOf)
 	return nil
+}
+
+// wouldUndelete reports whether a view at some position lacks a deletion of the name that the box
+// has been shown for another request.
+func (s *seeker) wouldUndelete(q *api.Query, position object.Version) bool {
+	return q.Version == 0 && !q.OnlySettings && s.Catalog.DeletedAt(q.Name) > position
 }
 
 // opinionOf is what an excerpt that the read can't go by says of the box's own catalogue.

@@ -200,3 +200,34 @@ func (r *round) newestVersions() map[object.Name]object.Version {
 	}
 	return versions
 }
+
+func TestABoxThatIsCutOffAgainServesADeletedFileByNoURL(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{network: startNetwork(t, 1, dir)}
+		defer s.stop()
+		s.at = s.leader()
+		s.begin()
+		late := s.boxes[len(s.boxes)-1]
+		byAddress := probe{method: "GET", host: address, path: "/blue/terms.txt"}
+		byHost := probe{method: "GET", host: hosts[0], path: "/terms.txt"}
+		expect := func(p probe, status int) {
+			t.Helper()
+			if got := late.ask(p); got.status != status {
+				t.Errorf("%s got %+v, and not %d", p, got, status)
+			}
+		}
+		time.Sleep(version.VisibleIn)
+		expect(byHost, http.StatusOK)
+		s.starve(s.laggards())
+		_, err := s.at.Publisher.Delete(s.Context(), "blue/terms.txt", object.Condition{})
+		s.must(err)
+		time.Sleep(version.VisibleIn)
+		expect(byAddress, http.StatusNotFound)
+		s.world.IsolateSites(late.Site)
+		time.Sleep(time.Minute)
+		expect(byAddress, http.StatusNotFound)
+		expect(byHost, http.StatusServiceUnavailable)
+	})
+}

@@ -74,6 +74,8 @@ type Service struct {
 
 	mu     sync.Mutex
 	topics *lru.LRU[string, *wanted]
+	// deletions has those that excerpts have shown. Another URL may lead to the same name.
+	deletions *lru.LRU[object.Name, object.Version]
 	// furthest is the highest position of any excerpt in topics, and lastWanted the last call of Excerpt that asked.
 	furthest   object.Version
 	lastWanted time.Time
@@ -92,6 +94,7 @@ type wanted struct {
 func New(c Config) *Service {
 	s := &Service{Config: c, own: make(places, maxQuestions), toAsk: make(chan object.Topic, maxQuestions)}
 	s.topics, _ = lru.NewLRU[string, *wanted](maxTopics, nil) // fails only for a size below one
+	s.deletions, _ = lru.NewLRU[object.Name, object.Version](maxTopics, nil)
 	s.sharing.init()
 	wire.Handle(c.Net, peer.KindLedgerExcerpt, s.answer)
 	return s
@@ -134,6 +137,17 @@ func (s *Service) Excerpt(topic object.Topic, urgency object.Urgency) *object.Ex
 	return about.excerpt
 }
 
+// DeletedAt is the position of the last deletion of a name that any excerpt has shown, or zero.
+func (s *Service) DeletedAt(name object.Name) object.Version {
+	if s.foreseen.Load() == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	position, _ := s.deletions.Get(name)
+	return position
+}
+
 // Foreseen has the history spans of the furthest excerpt that follows this box's history.
 func (s *Service) Foreseen() []object.HistorySpan {
 	if spans := s.foreseen.Load(); spans != nil {
@@ -152,6 +166,8 @@ func (s *Service) Review(head object.Version) {
 	s.heads[headsKept] = max(head, position)
 	if s.furthest <= position && time.Since(s.lastWanted) > excerptLife && s.topics.Len() > 0 {
 		s.topics.Purge()
+		s.deletions.Purge()
+		s.forgetAnswers()
 		s.foreseen.Store(nil)
 	}
 }
@@ -214,6 +230,12 @@ func (s *Service) note(topic object.Topic, x *object.Excerpt, due time.Time) {
 		return
 	}
 	about.excerpt = x
+	for _, entry := range x.Entries {
+		known, _ := s.deletions.Peek(entry.Newest.Name)
+		if x.IsOurs && entry.Newest.Deleted {
+			s.deletions.Add(entry.Newest.Name, max(known, entry.Newest.Version))
+		}
+	}
 	if x.IsOurs && x.AsOf >= s.furthest {
 		s.furthest = x.AsOf
 		s.foreseen.Store(&x.Spans)

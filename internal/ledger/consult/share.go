@@ -113,6 +113,12 @@ func (s *sharing) init() {
 	s.answers, _ = simplelru.NewLRU[string, *shared](maxShared, nil)
 }
 
+func (s *sharing) forgetAnswers() {
+	s.answersMu.Lock()
+	defer s.answersMu.Unlock()
+	s.answers.Purge()
+}
+
 // checkTopic bounds what a question costs.
 func checkTopic(topic object.Topic) error {
 	bytes := len(topic.Host) + len(topic.Name)

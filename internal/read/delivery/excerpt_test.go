@@ -138,6 +138,16 @@ func TestANameThatHasChangedIsServedWhileTheCatalogueIsOnItsWay(t *testing.T) {
 	})
 }
 
+func TestANameThatAnExcerptLacksIsDeniedOnceTheBoxHasCaughtUp(t *testing.T) {
+	behind(t, func(r *rig, late *lag) {
+		last := r.publish("b/other", kb, "a0")
+		time.AfterFunc(3*time.Second, func() { late.stuckAt.Store(uint64(last.Version)) })
+		if o := r.try("c0", api.Query{Name: "b/never"}); !refusedFor(o, object.NotFound) {
+			t.Errorf("after %v it got %v", o.wait, o.err)
+		}
+	})
+}
+
 func TestALateBoxsOwnVersionStandsInForOneThatIsOutOfReachUnlessOneBetweenIsErased(t *testing.T) {
 	behind(t, func(r *rig, _ *lag) {
 		between := r.publish("b/map", kb, "a0")

@@ -263,6 +263,8 @@ func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
 func (r *rig) Excerpt(object.Topic, object.Urgency) *object.Excerpt { return nil }
 
+func (r *rig) DeletedAt(object.Name) object.Version { return 0 }
+
 func (r *rig) Terms(object.Topic) object.Terms { return object.Terms{} }
 
 func (r *rig) Bucket(string) object.Bucket { return object.Bucket{} }

@@ -135,7 +135,10 @@ type LagSigns struct {
 	LastPeerAhead Age
 	// ByExcerpt is set if the catalogue that the read goes by is a trusted box's recent excerpt.
 	ByExcerpt bool
-	// LacksView is set if an excerpt has led the request to names that it says nothing of.
+	// Ahead is how far that excerpt, recent or not, is beyond the box's own position.
+	Ahead object.Version
+	// LacksView is set if an excerpt has led the request to names that it says nothing of, or has
+	// shown a deletion that the read's view lacks.
 	LacksView bool
 	// Opinion is what an excerpt that the read can't go by says of the box's own catalogue.
 	Opinion Opinion
@@ -237,17 +240,18 @@ func (e Evidence) UntilLastSearch() time.Duration {
 
 func choose(q Query, c Catalog, e Evidence) Step {
 	position := c.Position()
+	own := position - e.Ahead // the box is as late as ever, and may yet catch up
 	if e.LacksView {
-		if e.MayBeInReach(position) && e.Waited.Wall < ledgerWait {
+		if e.MayBeInReach(own) && e.Waited.Wall < ledgerWait {
 			return Step{Action: Wait, Position: position}
 		}
 		return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 	}
-	if !e.Fresh && e.late(position) && !e.isSpared(q, c) {
+	if !e.Fresh && e.late(own) && !e.isSpared(q, c) {
 		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
 		}
-		if e.knowsBetter(position) {
+		if e.knowsBetter(own) {
 			return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 		}
 	}

@@ -100,6 +100,7 @@ func TestCallsCommitOnlyForTheirCallers(t *testing.T) {
 		{"files and folders behave as on a disk", filesBehave},
 		{"a box that stops finishes the calls that it was given", stoppingFinishesCalls},
 		{"a call whose right has ended is told the truth", endedRightsWriteNothing},
+		{"a call whose host name has moved has no effect", movedHostsWriteNothing},
 		{"a retry is not run once nothing is writable", retriesOutlastPowers},
 	} {
 		t.Run(scenario.name, func(t *testing.T) { scenario.run(town{Network: n.Network, t: t}, c) })
@@ -255,6 +256,26 @@ func endedRightsWriteNothing(n town, c *counter) {
 
 	for _, link := range []string{link, n.sign("app/", "2h")} {
 		n.expect(n.insist(1, script+"add,s/orders,1;&"+link, "order"), "1", "ok")
+	}
+}
+
+func movedHostsWriteNothing(n town, c *counter) {
+	for _, effect := range []string{"put,s/moved,1", c.post("/charge")} {
+		n.command("bucket", "app", "--host", "app.localhost")
+		n.settle()
+		charges := c.charges.Load()
+		call := func() harness.Answer {
+			return post(n.Box("s0-0"), script+c.wait()+";"+effect, "Host", "app.localhost")
+		}
+		got := c.during(n.t, call, func() {
+			n.command("bucket", "app", "--host", "")
+			n.settle()
+		})
+		harness.Must(n.t, got.Refuses(http.StatusServiceUnavailable))
+		n.expect(n.insist(0, script+"get,s/moved", ""), "-")
+		if c.charges.Load() != charges {
+			n.t.Error("it charged")
+		}
 	}
 }
 
