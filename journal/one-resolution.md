@@ -38,7 +38,7 @@ A trusted box signs at most 256 a second, once each; it had signed up to three t
 It has not been run with thousands of boxes.
 
 A hit makes as many allocations as before, and takes as long within the noise of a busy machine: `go test ./internal/frontend/web -bench 'Read$'`, three alternate runs, gave 5.5 to 6.5 µs before and 5.7 to 6.6 after,
-and at a site 12.6 to 13.9 before and 9.2 to 12.8 after.
+and at a site 12.6 to 13.9 before and 9.2 to 12.8 after. With a query, which no ready answer serves, five runs gave 4.8 to 8.2 before and 4.7 to 8.5 after.
 
 ## What was given up
 Loans were synced before they were used, with a register on the other disk. An excerpt is only in memory, until the catalogue has overtaken it.
@@ -54,4 +54,6 @@ Each answer of a late box must be one of those, or 503; from 10 s on it must be 
 No module runs in it, since a worker process needs real time.
 
 **Wrong guesses.** Its first run showed that a path in another bucket than its host name's was refused by the box's own catalogue, before any excerpt was asked for.
+Of 30 more seeds, some showed a rule from an excerpt leading to the box's own older module, an S3 listing with the CORS of before its box caught up, and two excerpts that led a request to each other.
+They also showed a box that got no entries at all forgetting, for seconds at a time, that it was behind: it asked the box that had offered them less often than an offer lasts.
 Its first writes never reached the gate: ten seconds behind, a box mostly refuses them itself. So each round now also writes just after a host name moves.

@@ -88,7 +88,9 @@ func (s *seeker) latestExcerpt(q *api.Query, mayAsk bool) *object.Excerpt {
 		urgency = object.AskNever
 	}
 	x := s.Catalog.Excerpt(topic, urgency)
-	if x == nil || inUse != nil && x.AsOf < inUse.AsOf {
+	isOlder := x != nil && q.Excerpt != nil && x.AsOf < q.Excerpt.AsOf
+	// An older one with another owner of the host name would lead the request back where it came from.
+	if x == nil || isOlder && (inUse != nil || x.Terms.Owner != q.Excerpt.Terms.Owner) {
 		return inUse
 	}
 	return x

@@ -168,6 +168,9 @@ func (b *box) ask(p probe) outcome {
 		got.origins = h.Get("Access-Control-Allow-Origin")
 		got.body = w.Body.String()
 	}
+	if w.Code == http.StatusServiceUnavailable {
+		got.body = w.Body.String() // to say why
+	}
 	return outcome{answer: got, isStale: h.Get("Tidewater-Stale") != "", took: time.Since(began)}
 }
 

@@ -114,9 +114,7 @@ func (ads *adverts) furthest() (position object.Version, head signedHead) {
 		position = ads.arriving
 	}
 	for _, a := range ads.byBox {
-		mayYetProveTrue := time.Since(a.began) < untrustedAdvertLife && !ads.unsealed
-		credible := a.trusted || mayYetProveTrue
-		if !credible || a.fruitless || a.withdrawn || time.Since(a.heard) >= advertLife {
+		if !ads.standsLocked(a) {
 			continue
 		}
 		position = max(position, a.position)
@@ -125,6 +123,29 @@ func (ads *adverts) furthest() (position object.Version, head signedHead) {
 		}
 	}
 	return position, head
+}
+
+func (ads *adverts) standsLocked(a advert) bool {
+	mayYetProveTrue := time.Since(a.began) < untrustedAdvertLife && !ads.unsealed
+	credible := a.trusted || mayYetProveTrue
+	return credible && !a.fruitless && !a.withdrawn && time.Since(a.heard) < advertLife
+}
+
+// lapsing gives the box that has last offered entries, if that offer stands and is over an age old.
+func (ads *adverts) lapsing(age time.Duration) (box roster.Box) {
+	ads.mu.Lock()
+	defer ads.mu.Unlock()
+	var last time.Time
+	for from, a := range ads.byBox {
+		if ads.standsLocked(a) && (a.heard.After(last) || a.heard.Equal(last) && from < box) {
+			last = a.heard
+			box = from
+		}
+	}
+	if time.Since(last) < age {
+		return ""
+	}
+	return box
 }
 
 // noteAdvert believes a trusted box about where it is, and any other only as far as it shows a signed head.
