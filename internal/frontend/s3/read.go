@@ -120,6 +120,9 @@ func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
 // openCurrent gives nothing older than what was acknowledged before the call.
 func (c *call) openCurrent(q api.Query) (answer api.Answer, err error) {
 	q.MinPosition, err = api.Confirm(c.ctx, c.Catalog)
+	if err == nil && c.grant.ID != "" {
+		err = c.Keyring.Recheck(c.grant) // the box may have caught up since it took the key
+	}
 	if err != nil {
 		return answer, err
 	}
