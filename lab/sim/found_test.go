@@ -112,7 +112,7 @@ func TestFloorsThatWereRepairedApartFindEachOther(t *testing.T) {
 		}
 		// All restart, and at first they have neither a leader nor each other's announcements.
 		s.world.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-			return m.Kind != peer.KindRaft && m.Kind != peer.KindUnnamedCopies
+			return m.Kind != peer.KindRaft && m.Kind != peer.KindUnnamedCopies && m.Kind != peer.KindAskUnnamed
 		})
 		s.locked(func() {
 			for _, b := range s.boxes {

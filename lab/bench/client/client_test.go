@@ -283,6 +283,24 @@ func TestA416NamesTheEarliestPublishThatIsTooShort(t *testing.T) {
 	}
 }
 
+func TestALaterFromTheFirstBoxFailsAReadThatTheSecondHasBegunToAnswer(t *testing.T) {
+	stalled := make(chan struct{})
+	first := func(w http.ResponseWriter, r *http.Request) {
+		<-stalled
+		defers(w, r)
+	}
+	// The third is asked only once the second's bytes have been counted, and have stopped.
+	third := func(w http.ResponseWriter, r *http.Request) {
+		close(stalled)
+		silent(w, r)
+	}
+	patience := client.Patience{Silence: 100 * time.Millisecond, GiveUp: 10 * time.Second}
+	row := newSite(t, patience, first, begins(silent), third).get("s-0", name, "")
+	if row.Outcome != history.Refused || row.AnsweredBy != "s-0" {
+		t.Errorf("got %+v", row)
+	}
+}
+
 func TestAStalledBoxMayStillFinishAfterTheNextWasAsked(t *testing.T) {
 	asked := make(chan string, 1)
 	finishes := func(w http.ResponseWriter, _ *http.Request) {

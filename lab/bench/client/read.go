@@ -163,8 +163,8 @@ func (r *read) conclude(t *try, v verdict) {
 			r.row.Status = t.status
 		}
 		// Once bytes have come, a late "no" from a box that was asked earlier settles nothing.
-		givesUp := v.later && r.row.Bytes == t.resumeAt
-		if givesUp || v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
+		// A "later" always ends the read, as a workload's get is defined.
+		if v.later || v.final && (r.row.Bytes == 0 || v.outcome == history.Wrong) {
 			r.row.Version = max(r.row.Version, t.answered)
 			r.row.Publish = cmp.Or(r.row.Publish, v.excuse)
 			r.endLocked(v.outcome, v.note)
