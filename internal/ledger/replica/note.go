@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"os"
 	"sync/atomic"
 
@@ -43,11 +44,17 @@ func (n *progressNote) close() {
 	}
 }
 
-// Noted is how far this box had got earlier in this boot of its machine. It is zero once a leader has confirmed the replica:
-// if that has less, the whole ledger has gone back, and there is nothing to wait for.
+// Noted is how far this box had got earlier in this boot of its machine, or the highest position if
+// its progress is a copy, which may be of any age. It is zero once a leader has confirmed the
+// replica: if that has less, the whole ledger has gone back, and there is nothing to wait for.
 func (r *Replica) Noted() object.Version {
-	if r.note.found.Load() != 0 && r.Lease.Within(LeaseTime) {
+	isCopy := &r.progress.birth.isCopy
+	if (r.note.found.Load() != 0 || isCopy.Load()) && r.Lease.Within(LeaseTime) {
 		r.note.found.Store(0)
+		isCopy.Store(false)
+	}
+	if isCopy.Load() {
+		return math.MaxUint64
 	}
 	return object.Version(r.note.found.Load())
 }

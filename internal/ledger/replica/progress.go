@@ -28,7 +28,7 @@ type Progress struct {
 }
 
 // A progressRecord is the file's content, before a checksum. It is overwritten in place, within
-// one sector. Earlier builds kept more after it.
+// one sector. A birthRecord follows it.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -41,6 +41,7 @@ type progressFile struct {
 	mu     sync.Mutex
 	file   *os.File // nil if there is none
 	record progressRecord
+	birth  birth
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -54,9 +55,11 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	found, _, intact := cutChecked[progressRecord](data)
+	found, rest, intact := cutChecked[progressRecord](data)
 	if intact && (origin == 0 || origin == found.Origin) {
 		f.record = found
+	} else {
+		rest = nil
 	}
 	if !p.isThisBoot(f.record) {
 		f.record.Boot = p.bootMark()
@@ -64,6 +67,7 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	}
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
+	f.birth.open(p.Path, rest, p.Boot != "" && !p.isThisBoot(found))
 	if !intact && unwritable == nil {
 		unwritable = durable.SyncDir(filepath.Dir(p.Path))
 	}
@@ -117,7 +121,8 @@ func (f *progressFile) update(change func()) error {
 	if f.file == nil {
 		return nil
 	}
-	if _, err := f.file.WriteAt(appendChecked(nil, f.record), 0); err != nil {
+	data := appendChecked(appendChecked(nil, f.record), f.birth.record())
+	if _, err := f.file.WriteAt(data, 0); err != nil {
 		return err
 	}
 	return f.file.Sync()

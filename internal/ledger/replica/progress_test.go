@@ -2,12 +2,10 @@ package replica
 
 import (
 	"encoding/hex"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
-
-	"harborline.example/tidewater/internal/sys/knownbug"
+	"time"
 )
 
 func TestProgressThatAnEarlierBuildRecordedStillCounts(t *testing.T) {
@@ -60,21 +58,55 @@ func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot(t *testing
 	must(t, r.Close())
 }
 
-func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot(t *testing.T) {
-	boot := func(dir string) *Replica {
-		return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Note: filepath.Join(t.TempDir(), "note")})
-	}
-	image := t.TempDir()
-	r := boot(t.TempDir())
+// bootIn opens a replica, with its progress beside it, in some boot of its machine.
+func bootIn(t *testing.T, dir, boot string) *Replica {
+	return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Boot: boot})
+}
+
+// copiedAt3 gives a replica's folder, and a copy of its files.
+func copiedAt3(t *testing.T) (original, copied string) {
+	original = t.TempDir()
+	copied = t.TempDir()
+	r := bootIn(t, original, "first")
 	commitUpTo(t, r, 3)
-	must(t, os.CopyFS(image, os.DirFS(r.dir)))
-	commitUpTo(t, r, 5)
 	must(t, r.Close())
-	r = boot(image)
-	defer r.Close()
-	var symptom error
-	if reached := max(r.Reached(), r.Noted()); reached < 5 {
-		symptom = fmt.Errorf("it remembers reaching only %d", reached)
+	if birthUnixNs(filepath.Join(original, "progress")) == 0 {
+		t.Skip("this file system keeps no times of birth")
 	}
-	knownbug.Expect(t, "k17-restored-image-serves-a-deleted-file", symptom)
+	time.Sleep(20 * time.Millisecond) // the kernel dates files by a coarse clock
+	must(t, os.CopyFS(copied, os.DirFS(original)))
+	return original, copied
+}
+
+func TestFilesThatArePutBackAfterARebootAreInDoubtUntilALeaderConfirmsThem(t *testing.T) {
+	_, copied := copiedAt3(t)
+	for _, boot := range []string{"second", "second", "third"} {
+		r := bootIn(t, copied, boot)
+		commitUpTo(t, r, r.Position()+1)
+		if r.Noted() <= r.Position() {
+			t.Errorf("in the %s boot it would answer from position %d", boot, r.Position())
+		}
+		must(t, r.Close())
+	}
+	r := bootIn(t, copied, "third")
+	now := time.Now()
+	r.Lease.Confirm(now, now)
+	commitUpTo(t, r, r.Position()+1)
+	must(t, r.Close())
+	r = bootIn(t, copied, "fourth")
+	defer r.Close()
+	if r.Noted() != 0 {
+		t.Error("it is in doubt again, though a leader had confirmed it")
+	}
+}
+
+func TestNeitherARebootNorAMoveWithinOneBootPutsAReplicaInDoubt(t *testing.T) {
+	original, moved := copiedAt3(t)
+	for dir, boot := range map[string]string{original: "second", moved: "first"} {
+		r := bootIn(t, dir, boot)
+		if r.Noted() != 0 {
+			t.Errorf("in the %s boot it waits for position %d", boot, r.Noted())
+		}
+		must(t, r.Close())
+	}
 }
