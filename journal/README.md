@@ -158,6 +158,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [cost-of-format-5](cost-of-format-5.md): what its fixes cost together
 - [150-boxes-behind-nat](150-boxes-behind-nat.md): kills, a cut, a flood of missing names and an overloaded publisher
 - [known-bugs-settled](known-bugs-settled.md): what became of the doubtful limits, tests and documents of 0.2.0
+- [refuting-the-limits](refuting-the-limits.md): attempts to cure what was called unavoidable
 - [large-files](large-files.md): work that was set aside, and why
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
 - [the-target-again](the-target-again.md): two runs of 400 boxes, and the collapse of 4,000

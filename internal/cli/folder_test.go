@@ -1,14 +1,11 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // folderOf makes a folder with an index.html. A text that begins with "->" makes a link, in which TOP is the folder's path.
@@ -218,10 +215,9 @@ func TestADeployTakesAPagesOwnScriptsWhereAServersCouldLie(t *testing.T) {
 	}
 }
 
-func TestADeployStopsAtAGuardWhateverItsFileIsCalled(t *testing.T) {
-	var symptom error
-	if checkSiteWith(t, "ops/site.vhost", "location /staff { deny all; }") == nil {
-		symptom = errors.New("staff/pay.csv would be public")
+func TestADeployTakesSettingsUnderAnUnknownNameForADownload(t *testing.T) {
+	err := checkSiteWith(t, "examples/site.vhost", "location /staff { deny all; }")
+	if err != nil {
+		t.Error(err)
 	}
-	knownbug.Expect(t, "deploy-publishes-what-an-unknown-guard-covers", symptom)
 }

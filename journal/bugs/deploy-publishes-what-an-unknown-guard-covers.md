@@ -11,8 +11,8 @@ an ignore list's `#!include:` was taken for a comment, and an indented `!` for a
 
 **Fix.** Settings are refused by name, and never read.
 
-**Open.** Such files are still known by their names, and a server's JavaScript is told from a page's by signs. Under any other name, a guard has the same bytes as an example for download.
+**[A limit](../refuting-the-limits.md).** Such files are still known by their names, and a server's JavaScript is told from a page's by signs. Under any other name, a guard has the same bytes as an example for download.
 
-**Test.** `TestADeployStopsAtAnotherServersSettingsOrCodeUnlessItIsCalledHarmless` and `TestADeployTakesAPagesOwnScriptsWhereAServersCouldLie` in `internal/cli`. `TestADeployStopsAtAGuardWhateverItsFileIsCalled` is expected to fail.
+**Test.** `TestADeployStopsAtAnotherServersSettingsOrCodeUnlessItIsCalledHarmless` and `TestADeployTakesAPagesOwnScriptsWhereAServersCouldLie` in `internal/cli`. `TestADeployTakesSettingsUnderAnUnknownNameForADownload` shows the limit.
 
 **Cost.** A harmless setting stops a deploy, until its file is taken out or named with `--harmless`.

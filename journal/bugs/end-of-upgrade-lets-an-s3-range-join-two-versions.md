@@ -8,8 +8,8 @@
 
 **Fix.** A bucket that had forgotten any goes on refusing such ranges for a day.
 
-**Open** for a download that is resumed later than that. Nothing says which names those were, so the only other choice is to refuse all of them for good.
+**[A limit](../refuting-the-limits.md).** A download that is resumed later than that is not guarded. Nothing says which names those were, so the only other choice is to refuse all of them for good.
 
-**Test.** `TestANameThatWasForgottenBeforeFormat5StillCounts` in `internal/ledger/catalog`. `TestANameThatWasForgottenBeforeFormat5CountsForGood` is expected to fail.
+**Test.** `TestANameThatWasForgottenBeforeFormat5StillCounts` in `internal/ledger/catalog`.
 
 **Cost.** Tools that send no `If-Match` can't download such a bucket's files in parts on that day.

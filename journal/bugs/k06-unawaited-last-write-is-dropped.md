@@ -6,6 +6,6 @@
 
 **Cause.** Its fence is from when the connection was last seen waiting.
 
-**Open.** Raising the fences of idle connections would end it. But the box sees just the same if the put was sent first, held up on the client's side, given up, and sent again elsewhere. One of the two must lose, and the confirmed write wins.
+**[A limit](../refuting-the-limits.md).** Raising the fences of idle connections would end it. But the box sees just the same if the put was sent first, held up on the client's side, given up, and sent again elsewhere. One of the two must lose, and the confirmed write wins.
 
-**Test.** `TestAnUnansweredWriteOnAnIdleConnectionTakesEffect` in `internal/httpd/server`, expected to fail.
+**Test.** `TestAnUnansweredWriteUndoesNoneThatWasConfirmedSinceItsConnectionOpened` in `internal/httpd/server`.

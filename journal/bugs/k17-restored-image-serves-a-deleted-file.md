@@ -8,9 +8,11 @@
 
 **Fix.** The position is also noted in `/dev/shm`. The box refuses until it has that, or a leader confirms it.
 
-**Open.** After a reboot the machine has exactly the bytes that it would have after a power cut at the moment of the image. No rule can serve in one case and refuse in the other, and a box must serve after a power cut in a cut.
+**Second fix.** `progress` has its own time of birth, which a copy of the file doesn't share. A box that finds another after a reboot refuses until a leader confirms it.
+
+**[A limit](../refuting-the-limits.md).** An image of a file system keeps that time, as does a file that is overwritten in place. After a reboot the machine then has exactly the bytes that it would have after a power cut at the moment of the image. No rule can serve in one case and refuse in the other, and a box must serve after a power cut in a cut.
 The clock tells nothing, since a power cut may last as long. Only something outside the image can: a box in reach, whose entries are taken, or a counter in hardware, which boxes don't have.
 
-**Test.** `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot`. `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldAfterAReboot` shows what is open.
+**Test.** `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot`. For the second fix, `TestFilesThatArePutBackAfterARebootAreInDoubtUntilALeaderConfirmsThem`, and `TestABoxWhoseFilesArePutBackServesNoDeletedNameAfterARebootInACut` on real processes.
 
-**Cost.** A write to memory for each batch.
+**Cost.** A write to memory for each batch. A box that has been moved to a new machine by copying serves nothing until it has once reached a leader.

@@ -6,9 +6,16 @@
 
 **Cause.** After a reboot, only the box's own clock says how long it was off.
 
-**Open. No fix keeps both promises.** Take a box that was off for a minute with a right clock, and one that was off for an hour with a clock that lost 59 minutes. In a cut their disks, clocks and messages are the same.
+**Open. For a box that is alone, no fix keeps both promises.** Take a box that was off for a minute with a right clock, and one that was off for an hour with a clock that lost 59 minutes. In a cut their disks, clocks and messages are the same.
 The first must honour a link with half an hour left, and the second must refuse it. A clock that is behind the box's last date is known to be wrong, and gets 503. [Other sources of the date](../date-through-a-restart.md) were weighed.
 A certificate that was revoked meanwhile is the same: nothing that reaches the box shows it.
+
+**To try.** [An independent check](../refuting-the-limits.md) found that most cases are not that one:
+
+- A rebooted box takes, from any box that it polls, a date that has been carried by that box's uptime. It uses it only to refuse: a link that has expired by that date gets 503.
+  A liar then prolongs nothing, and can only spoil reads at rebooted boxes that reach no trusted one. The date must not be stored or passed on.
+- A machine with no hardware clock, or a dead one, knows that its clock stood still. Compare `/sys/class/rtc/rtc0/since_epoch` with the last date, and ask `adjtimex` whether the clock has
+  been set since. If neither vouches for it, give 503. Virtual machines and containers may show neither, so try those first.
 
 **Test.** `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` in `internal/ledger` is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The answers of a burst each need a cookie of their own, and the jar drops some.
 
-**Open.** No fix is possible. What such a jar sends is just what a sound one sends that has had only the answers whose cookies are left. A box that refused it in a cut would refuse them all.
+**[A limit](../refuting-the-limits.md).** No fix is possible. What such a jar sends is just what a sound one sends that has had only the answers whose cookies are left. A box that refused it in a cut would refuse them all.
 [Lowering the count](k19-small-cookie-jar-goes-backwards.md) to the 50 that RFC 6265 asks for has already cost [such refusals](cookie-hides-old-version.md). `Tidewater-Min-Version` and the `ETag` have no such limit.
 
-**Test.** `TestAnOddJarForgetsNothingAfterABurst` in `internal/auth/session` is expected to fail. It doesn't try [the reference's other cases](../../docs/reference/never-backwards.md#limits).
+**Test.** `TestASmallJarForgetsNothingIfItSendsOneRequestAtATime` in `internal/auth/session` shows what still holds. It doesn't try [the reference's other cases](../../docs/reference/never-backwards.md#limits).

@@ -8,9 +8,9 @@
 
 **Fix.** It listens at the box's own peer port, waits up to 8 s for dials, and asks whoever comes. On a machine at a new address, those boxes must first be given it with `--join`. The command names any that stay silent.
 
-**Open.** One that has not been given the new address sends nothing there, just like a dead one. The command names it and stops, but `--force` goes ahead, as for any silent box.
-A further refusal would stop every restore of a network that has lost a venue. `TestARecoveryAtANewAddressGivesUpNothingThatARunningBoxBehindNATHas` is expected to fail.
+**[A limit](../refuting-the-limits.md).** One that has not been given the new address sends nothing there, just like a dead one. The command names it and stops, but `--force` goes ahead, as for any silent box.
+A further refusal would stop every restore of a network that has lost a venue.
 
-**Test.** `TestARecoveryKeepsWhatOnlyABoxBehindNATHas` in `internal/box`.
+**Test.** `TestARecoveryKeepsWhatOnlyABoxBehindNATHas` and `TestARecoveryAtANewAddressNamesTheBoxBehindNATThatItCannotHear` in `internal/box`.
 
 **Cost.** Up to 8 s for each run.

@@ -6,7 +6,7 @@
 
 **Cause.** [Since copies are dated when they are made](s3-copy-is-backdated-so-a-poller-misses-it.md), that upload is dated after the copy, and so after the edit.
 
-**Open,** but for an edit that follows the copy by a second. No fix is possible for the rest. With equal sizes, `aws s3 sync` goes only by the upload's date U, and reads it from the same listing
+**[A limit](../refuting-the-limits.md).** An edit that follows the copy by a second is sent. No date serves the rest. With equal sizes, `aws s3 sync` goes only by the upload's date U, and reads it from the same listing
 whether it syncs from a disk or to a mirror. The edit at E is sent only if U < E. The mirror's copy, made at C, is replaced only if C < U. Here E < C, so no U does both.
 
 | other way | why not |
@@ -16,6 +16,6 @@ whether it syncs from a disk or to a mirror. The edit at E is sent only if U < E
 
 `rclone sync --checksum` goes by no date.
 
-**Test.** `TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed` in `internal/ledger/catalog` is expected to fail.
+**Test.** `TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion` and `TestAnUploadIsDatedBeforeAnEditThatFollowedACopy` in `internal/ledger/catalog`.
 
 **Cost.** None.

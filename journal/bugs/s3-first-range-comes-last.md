@@ -6,8 +6,8 @@
 
 **Cause.** That request is just what a new reader sends.
 
-**Open. No fix is possible** but to refuse every reader's first range of an overwritten name, or every bare range in a cut.
+**[A limit](../refuting-the-limits.md).** No fix is possible but to refuse every reader's first range of an overwritten name, or every bare range in a cut.
 
-**Test.** `TestABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` in `internal/frontend/s3` is expected to fail.
+**Test.** `TestABareFirstRangeOfAnOverwrittenNameIsServedWhateverCameBefore` in `internal/frontend/s3`.
 
 **Cost.** None.

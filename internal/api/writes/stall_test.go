@@ -44,12 +44,11 @@ func TestAWriteThatHasStalledForFiveSecondsUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestAWriteThatIsGivenUpAtOnceBehindAProxyUndoesNoLaterOne(t *testing.T) {
-	var symptom error
-	if undoesItsRetry(t, time.Second) {
-		symptom = errors.New("it may replace the later version")
+// A client that has given up behind a proxy looks the same as this one, which waits.
+func TestAWriteWhoseConnectionStaysOpenMayReplaceARivalOfItsFirstSecond(t *testing.T) {
+	if !undoesItsRetry(t, time.Second) {
+		t.Error("it would be refused, though its client may be waiting")
 	}
-	knownbug.Expect(t, "proxy-hides-an-abandoned-write", symptom)
 }
 
 func TestTwoWritesOfOneNameShareATripToTheLeader(t *testing.T) {

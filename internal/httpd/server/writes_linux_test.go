@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -24,7 +23,6 @@ import (
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/socket"
 )
 
@@ -321,17 +319,15 @@ func TestAWriteWhoseClientHasSentItsNextAndWaitsTakesEffect(t *testing.T) {
 }
 
 // The box can't tell this from a write that was sent first, and held up on its way, so the confirmed one stays.
-func TestAnUnansweredWriteOnAnIdleConnectionTakesEffect(t *testing.T) {
+func TestAnUnansweredWriteUndoesNoneThatWasConfirmedSinceItsConnectionOpened(t *testing.T) {
 	b := newOneName(t, nil).serve()
 	idle := b.dial()
 	b.confirm(b.dial(), 1)
 	time.Sleep(time.Second)
 	abandon(t, idle, putOf(2))
-	var symptom error
-	if got := b.valuesAfter(2); slices.Equal(got, []int64{1}) {
-		symptom = errors.New("the write was dropped")
+	if got := b.valuesAfter(2); !slices.Equal(got, []int64{1}) {
+		t.Errorf("the name has had %v", got)
 	}
-	knownbug.Expect(t, "k06-unawaited-last-write-is-dropped", symptom)
 }
 
 func TestRivalsWhoWaitAllTakeEffect(t *testing.T) {

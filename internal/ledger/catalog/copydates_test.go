@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func TestACopyIsDatedWhenItIsMadeAndBeforeItsSourcesNextVersion(t *testing.T) {
@@ -57,8 +56,4 @@ func TestAnUploadIsDatedBeforeAnEditThatFollowedACopy(t *testing.T) {
 	if err := missedEdit(t, 7000); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestKnownIssueAnUploadIsDatedBeforeAnEditThatACopyFollowed(t *testing.T) {
-	knownbug.Expect(t, "s3-copy-postdates-anothers-upload", missedEdit(t, 3000))
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"testing"
@@ -84,14 +83,4 @@ func TestANameThatWasForgottenBeforeFormat5StillCounts(t *testing.T) {
 	if s.ForgottenSize("app/never") != 0 {
 		t.Error("after a day, the bucket's other names still count as forgotten")
 	}
-}
-
-func TestANameThatWasForgottenBeforeFormat5CountsForGood(t *testing.T) {
-	s := upgradedAfterAnExpiry(t)
-	s.wait(25 * time.Hour)
-	var symptom error
-	if s.ForgottenSize("app/once") == 0 {
-		symptom = errors.New("after a day it looks new")
-	}
-	knownbug.Expect(t, "end-of-upgrade-lets-an-s3-range-join-two-versions", symptom)
 }
