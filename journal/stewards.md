@@ -56,3 +56,31 @@ messages as it answers now, and they would all land on the leader, a hop later. 
 They shared the urgent class with the start of every read, so they could wait behind 16 MB on their connection, and were then dropped. Their writer also
 yielded to every goroutine that was ready, to gather a fuller packet. They now pass the queue, and their writer doesn't yield. A class of their own would have changed
 the wire, which older builds refuse.
+
+## A busy publisher gives up its seat
+
+At first only a free seat went by preference to a box that takes no uploads. That was a wrong guess: seats are filled before the first upload. Among 400 real boxes the
+founder led and was the busiest publisher, and sent 1,742 messages a second, of which 340 were Raft's. Now such a voter hands over, and its successor gives its seat to a quiet steward.
+That needs 16 sites, five uploads a second for 30 s, and a steward with a quarter as many, so an even load moves nothing. It happens once in ten minutes at most.
+
+## What a voter sends
+
+`go run ./lab/scale -scenario starved`: a fifth of the boxes starved, 13 trusted, ten publishes a second through those that don't vote. Cells are messages / handshakes
+a second during the fault, from single runs. The last row's fault lasted 40 s, and the others' 45. It also has the tree rooted at the stewards, and the background budget.
+
+| | leader, 250 boxes | 1,000 | mean voter, 250 | 1,000 | other trusted box, 1,000 |
+| --- | --: | --: | --: | --: | --: |
+| `3984dbec` | 369 / 0.7 | 563 / 24.4 | 257 / 0.4 | 354 / 6.6 | |
+| stewards alone | 325 / 0.4 | 384 / 2.9 | 248 / 0.4 | 316 / 2.7 | 256 / 8.0 |
+| `8a1ed89f` | 216 / 0.7 | 243 / 1.4 | 98 / 0.4 | 135 / 1.7 | 287 / 7.5 |
+
+The aim was figures within a fifth of each other. **Only the leader's messages are.** 4,000 were not run: they need 75 minutes of processor time, and the machine had none to spare.
+In the 10 s after the fault the leader's figures were 296 / 1.2 and 363 / 9.8.
+
+What still grows is a voter's work as a box like any other, and as a trusted holder. Its further messages are gossip and relaying for its site, which is larger in the larger town.
+Of 636 dials to and from voters among 1,000, 159 were of boxes that sought the ledger, 113 of reads that sought a kept copy, 108 its own challenges of holders, and about 125 kept its warm connections up.
+
+Not built:
+
+- **A voter that stands aside** for as long as it has a seat. That would end its relaying, leads and new floor copies with one switch. But heirs are chosen among boxes that don't, and its warm connections would stay.
+- **A process and port of its own.** Only that, or a box that is no trusted holder, can make a voter's handshakes constant. No measurement yet shows Raft late for want of it: the lead did not move in any of these runs.

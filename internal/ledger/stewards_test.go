@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -92,5 +95,48 @@ func TestNoVoterIsAskedToSaveAWriteWhileStewardsAnswer(t *testing.T) {
 		n.SetFilter(nil)
 		n.kill(spares...)
 		n.publish(voters[0], "maps/a")
+	})
+}
+
+// publishAt has each of some boxes take six publishes a second, for a while.
+func (n *network) publishAt(boxes []roster.Box, length time.Duration) {
+	var publishes sync.WaitGroup
+	defer publishes.Wait()
+	for i := range int(6 * length / time.Second) {
+		for _, box := range boxes {
+			publishes.Go(func() {
+				began := time.Now()
+				_, err := n.at(box).publish(object.Name(fmt.Sprint("busy/", box, i)), object.Condition{})
+				if err != nil || time.Since(began) > time.Second {
+					n.Errorf("a publish at %s took %v, and got %v", box, time.Since(began), err)
+				}
+			})
+		}
+		time.Sleep(time.Second / 6)
+	}
+}
+
+func sixTrustedAmongSixteenSites() shape {
+	return shape{sites: 16, boxes: 1, trusted: func(site, _ int) bool { return site < 6 }}
+}
+
+func TestALeaderThatTakesMostUploadsGivesUpTheLeadAndThenItsSeat(t *testing.T) {
+	simulate(t, sixTrustedAmongSixteenSites(), func(n *network) {
+		publisher := n.status().Leader
+		n.publishAt([]roster.Box{publisher}, 100*time.Second)
+		n.settle(5)
+		if voters := n.status().Voters; slices.Contains(voters, publisher) {
+			n.Errorf("%s is still among %v", publisher, voters)
+		}
+	})
+}
+
+func TestABusyVoterKeepsItsSeatIfTheOnlySpareIsAsBusy(t *testing.T) {
+	simulate(t, sixTrustedAmongSixteenSites(), func(n *network) {
+		before := n.status()
+		n.publishAt(append(without(n.all[:6], before.Voters...), before.Leader), 65*time.Second)
+		if after := n.status(); after.Leader != before.Leader || !slices.Equal(after.Voters, before.Voters) {
+			n.Errorf("%s leads %v, where %s led %v", after.Leader, after.Voters, before.Leader, before.Voters)
+		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,4 +51,26 @@ func TestRepairIsInTimeWhenTheStewardsGoTogether(t *testing.T) {
 			tr.finish()
 		})
 	}
+}
+
+func TestALeaderThatTakesMostUploadsGivesUpItsSeatUnderLoad(t *testing.T) {
+	tr := begin(t, 16, 1)
+	tr.unseatedStewards(8)
+	tr.load()
+	publisher := tr.voters()[0]
+	uploads := &workers{stopping: make(chan struct{})}
+	var count atomic.Int64
+	for range 4 {
+		uploads.every(200*time.Millisecond, func() { tr.publish(publisher, fmt.Sprint("busy/", count.Add(1)), 100) })
+	}
+	stop := sync.OnceFunc(uploads.stop)
+	defer stop()
+	harness.Within(t, 3*time.Minute, "five other boxes vote", func() error {
+		if voters := tr.voters(); len(voters) != 5 || slices.Contains(voters, publisher) {
+			return fmt.Errorf("%s is among the voters, or they are not five", publisher.Name)
+		}
+		return nil
+	})
+	stop()
+	tr.finish()
 }

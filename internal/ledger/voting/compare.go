@@ -49,8 +49,8 @@ type voterStatus struct {
 	Syncs time.Duration `cbor:"13,keyasint,omitempty"`
 	// Fresh means that it has a lease, and so is following the ledger.
 	Fresh bool `cbor:"14,keyasint,omitempty"`
-	// TakesUploads means that a publisher has used it within uploaderMemory.
-	TakesUploads bool `cbor:"15,keyasint,omitempty"`
+	// Uploads counts those that it has taken since it started.
+	Uploads int64 `cbor:"16,keyasint,omitempty"`
 }
 
 // rejoinTerms are the terms on which a voter that may have an old disk can vote again.

@@ -29,8 +29,6 @@ const (
 	nearlyCaughtUp = 512
 	// A box that did not answer, or did not work out, is passed over for passOverTime, or until the cut that hid it has healed.
 	passOverTime = 15 * time.Second
-	// A box that has taken an upload within uploaderMemory is likely to take more.
-	uploaderMemory = time.Hour
 	// candidatesAsked is how many candidates are asked at once.
 	candidatesAsked = 8
 )
@@ -48,6 +46,7 @@ type reconfigurer struct {
 	failed map[roster.Box]failure
 	seen   map[uint64]time.Time // when each seat first came to this leader's notice
 	term   uint64
+	relief relief
 }
 
 func (n *node) reconfigurer(ctx context.Context) {
@@ -85,6 +84,7 @@ func (s *reconfigurer) round(ctx context.Context) bool {
 	command := catalog.Command{Op: catalog.OpSeat, Seat: catalog.Seat{ID: m.ID, Box: m.Box}}
 	switch action {
 	case rest:
+		s.relieveBusyVoter(ctx, members)
 		return slices.ContainsFunc(members, func(m member) bool { return m.Learner })
 	case recruit:
 		seat, found := s.pickCandidate(ctx, members, candidates)
@@ -165,7 +165,7 @@ func (s *reconfigurer) examine(ctx context.Context, voterSet catalog.VoterSet) [
 		case silent || slowLearner:
 			m.health = dead
 			m.mayReturn = silence < shortCutTime
-		case box.Draining:
+		case box.Draining || s.relief.isUnderWay() && seat.Box == s.relief.from && !m.leads:
 			m.health = draining
 		}
 		members = append(members, m)
@@ -188,6 +188,11 @@ func (s *reconfigurer) candidates(members []member) []roster.Member {
 	isShort := len(members) < MaxVoters || slices.ContainsFunc(members, func(m member) bool { return m.health != healthy })
 	if isShort && len(untried) > 0 {
 		boxes = untried
+	}
+	needsOnlyRelief := s.relief.isUnderWay() && len(members) >= MaxVoters &&
+		!slices.ContainsFunc(members, func(m member) bool { return m.health != healthy && m.Box != s.relief.from })
+	if needsOnlyRelief {
+		boxes = slices.DeleteFunc(boxes, func(box roster.Member) bool { return box.Box != s.relief.to })
 	}
 	best := shortlist(boxes, members, all, s.voter.Net.RTT)
 	return best[:min(len(best), candidatesAsked)]
@@ -213,7 +218,7 @@ func (s *reconfigurer) pickCandidate(ctx context.Context, members []member, cand
 	statuses := s.voter.askStatuses(ctx, boxes)
 	crowd := crowding(members)
 	slices.SortStableFunc(candidates, func(a, b roster.Member) int {
-		return cmp.Or(crowd[a.Site]-crowd[b.Site], compareBools(statuses[a.Box].TakesUploads, statuses[b.Box].TakesUploads))
+		return cmp.Or(crowd[a.Site]-crowd[b.Site], compareBools(statuses[a.Box].Uploads > 0, statuses[b.Box].Uploads > 0))
 	})
 	for _, c := range candidates {
 		voterStatus, answered := statuses[c.Box]

@@ -33,7 +33,8 @@ const (
 	rehearsalTime   = 10 * time.Second
 	// slowMoveTime is how long the leader then tries to hand over.
 	slowMoveTime = 10 * time.Second
-	// slowMoveEvery is the least time between two moves for slow commits, in the whole network.
+	// slowMoveEvery is the least time between two moves for slow commits or for uploads, in the whole
+	// network.
 	slowMoveEvery = 10 * time.Minute
 )
 

@@ -74,7 +74,7 @@ type Voter struct {
 	leavers     leavers
 	isStopping  atomic.Bool
 	leads       atomic.Uint64
-	lastUpload  atomic.Pointer[time.Time]
+	uploads     atomic.Int64
 	// slowMoveBarred is until when the lead may not move for slow commits.
 	slowMoveBarred atomic.Pointer[time.Time]
 	sighted        atomic.Pointer[sighting]
@@ -134,7 +134,7 @@ func (v *Voter) Role() (led, leading bool) {
 }
 
 // NoteUpload says that this box is taking an upload, so that others are given seats before it.
-func (v *Voter) NoteUpload() { v.lastUpload.Store(new(time.Now())) }
+func (v *Voter) NoteUpload() { v.uploads.Add(1) }
 
 // Leads counts the times that this box has been elected since it started.
 func (v *Voter) Leads() uint64 { return v.leads.Load() }
@@ -164,9 +164,7 @@ func (v *Voter) voterStatus() voterStatus {
 	s.Old = v.diskIsOld
 	s.Short = v.diskIsOld && mark.Position < v.Replica.Reached()
 	s.Sighted = v.sighted.Load()
-	if last := v.lastUpload.Load(); last != nil {
-		s.TakesUploads = time.Since(*last) < uploaderMemory
-	}
+	s.Uploads = v.uploads.Load()
 	s.Fresh = v.Replica.Lease.Within(replica.LeaseTime)
 	if n := v.node.Load(); n != nil {
 		s.Syncs = n.saving.takes() + n.applying.takes()
