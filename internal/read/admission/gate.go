@@ -93,6 +93,9 @@ type Gate struct {
 	excess   sizes     // of the reads that could not enter at once
 	waiting  list.List // of *waiter, oldest first
 
+	// shedFirstTryAt is when a first try was last refused. Until they all find room, no retry gets any.
+	shedFirstTryAt time.Time
+
 	stalled    bool      // the last lag was at least shortWait
 	rationedAt time.Time // when rationing was last needed
 	lateTurns  int       // how many requests in a row have been taken up too late
@@ -158,6 +161,8 @@ func (g *Gate) screenLocked(ctx context.Context, unread time.Duration, bytes int
 	switch {
 	case g.limit == 0:
 		return nil
+	case time.Since(g.shedFirstTryAt) < tooLate && api.TryOf(ctx) > 1:
+		return g.Refuse(ctx) // which is no excess, or retries alone could keep the overload going
 	case g.isShutLocked() || g.Shedding() && unread > tooLate:
 		return g.shedLocked(ctx, bytes)
 	case g.inside < g.limit:
@@ -184,6 +189,9 @@ func (g *Gate) shedLocked(ctx context.Context, bytes int64) error {
 		return nil
 	}
 	g.owed = min(g.owed+1, floodReads)
+	if api.TryOf(ctx) == 1 {
+		g.shedFirstTryAt = time.Now()
+	}
 	return g.Refuse(ctx)
 }
 

@@ -69,3 +69,26 @@ func TestAReadWhoseClientLeftWhileItQueuedIsNotBegun(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesGetNoPlaceWhileFirstTriesAreRefusedAndDoNotProlongThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := full(t)
+		for range leastLimit {
+			g.Leave()
+		}
+		g.shedding.Store(true)
+		if g.Screen(context.WithValue(t.Context(), Unread{}, 2*tooLate), clipBytes) == nil {
+			t.Fatal("a late read was not refused")
+		}
+		if g.Screen(try(t, 1), clipBytes) != nil || g.Screen(try(t, 2), clipBytes) == nil {
+			t.Error("a free place was not kept for a first try")
+		}
+		for began := time.Now(); time.Since(began) <= calmSpell+tick; time.Sleep(tick) {
+			_ = g.Screen(try(t, 2), clipBytes)
+			g.Adjust(0)
+		}
+		if g.Limited() {
+			t.Error("retries kept the limit")
+		}
+	})
+}
