@@ -16,10 +16,11 @@ import (
 var (
 	ErrNotFound        = errors.New("no such object")
 	ErrConditionFailed = errors.New("the condition did not hold")
-	// ErrUnsure is wrapped by a write that failed in such a way that it may yet have happened, whole.
+	// ErrUnsure is wrapped by a write that failed in such a way that it may yet have happened,
+	// whole.
 	ErrUnsure = errors.New("the write may or may not have happened")
-	// ErrStale ends a listing that came from a box that is out of touch, because no other would give it.
-	// Such a box's word that a name is deleted matches it too, as well as ErrNotFound.
+	// ErrStale ends a listing that came from a box that is out of touch, because no other would
+	// give it. Such a box's word that a name is deleted matches it too, as well as ErrNotFound.
 	ErrStale = errors.New("the answer may be out of date, since no box that is in touch with the network gave it, or a recovery has yet to be confirmed")
 )
 
@@ -38,9 +39,11 @@ type Refusal struct {
 	Detail string `json:"detail"`
 	// Version is the deletion's, if that is why a name was refused.
 	Version uint64 `json:"-"`
-	// Stale is set if the name may have been published since that deletion, unknown to the box, or may no longer redirect to what was refused, or be private.
+	// Stale is set if the name may have been published since that deletion, unknown to the box, or
+	// may no longer redirect to what was refused, or be private.
 	Stale bool `json:"-"`
-	// Later is set on a 503 that the box's site-mates would give too. It is how long to ask none of them.
+	// Later is set on a 503 that the box's site-mates would give too. It is how long to ask none of
+	// them.
 	Later time.Duration `json:"-"`
 }
 
@@ -99,8 +102,9 @@ func isFromBox(resp *http.Response) bool {
 	return isProblem || versionOf(resp) != 0 || resp.Header.Get("Tidewater-Source") != ""
 }
 
-// Do sends a request to any of a box's ports, and returns the answer only if it has one of the statuses that mean
-// success for that request. A proxy's page or another port's answer is then not taken for the work done.
+// Do sends a request to any of a box's ports, and returns the answer only if it has one of the
+// statuses that mean success for that request. A proxy's page or another port's answer is then not
+// taken for the work done.
 func Do(via *http.Client, req *http.Request, successes ...int) (*http.Response, error) {
 	strict := *via
 	if req.Method != http.MethodGet && req.Method != http.MethodHead {
@@ -121,7 +125,8 @@ func Do(via *http.Client, req *http.Request, successes ...int) (*http.Response, 
 	return nil, fmt.Errorf("%s answered %s to a %s, which a Tidewater box does not", req.URL.Host, resp.Status, req.Method)
 }
 
-// keepingMethod follows only the redirects that repeat a request. net/http turns the others into a GET.
+// keepingMethod follows only the redirects that repeat a request. net/http turns the others into a
+// GET.
 func keepingMethod(own func(*http.Request, []*http.Request) error) func(*http.Request, []*http.Request) error {
 	return func(next *http.Request, earlier []*http.Request) error {
 		if next.Method != earlier[0].Method || len(earlier) >= maxRedirects {
@@ -143,7 +148,8 @@ func final(err error) bool {
 	return ok && refusal.Status < http.StatusInternalServerError && !refusal.Stale
 }
 
-// isDenial reports whether a refusal is what a name has come to, and so has a place among its versions. An origin's takedown may be a 403.
+// isDenial reports whether a refusal is what a name has come to, and so has a place among its
+// versions. An origin's takedown may be a 403.
 func isDenial(err error) bool {
 	refusal, ok := errors.AsType[*Refusal](err)
 	return ok && (refusal.Status == http.StatusNotFound || refusal.Version != 0 && refusal.Status < http.StatusInternalServerError)

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// rounds is how often a read tries every box. With the default patience, the last waits 16 s for each.
+	// rounds is how often a read tries every box. With the default patience, the last waits 16 s
+	// for each.
 	rounds = 5
 	// firstPause comes before the second round, and doubles: in all, time for a box to restart.
 	firstPause = 100 * time.Millisecond
@@ -23,8 +24,9 @@ const (
 
 var errSilent = errors.New("the box stopped answering")
 
-// lastOnConnection is true in the context of a request after which its connection is to take no other. To give up a
-// request closes a connection of HTTP/1.1, but leaves one of HTTP/2 in use, though its host name may lead to another box by now.
+// lastOnConnection is true in the context of a request after which its connection is to take no
+// other. To give up a request closes a connection of HTTP/1.1, but leaves one of HTTP/2 in use,
+// though its host name may lead to another box by now.
 type lastOnConnection struct{}
 
 // tryNumber is in the context of a request that goRound makes. It counts from 1.
@@ -53,8 +55,9 @@ func (c *Client) failOver(ctx context.Context, order func() []*url.URL, try atte
 	return err
 }
 
-// scout fails over on behalf of requests whose deadlines are too short for that, and leaves them a warm connection
-// to a box that answers. Their own silence shows nothing, since the box may only have been fetching.
+// scout fails over on behalf of requests whose deadlines are too short for that, and leaves them a
+// warm connection to a box that answers. Their own silence shows nothing, since the box may only
+// have been fetching.
 func (c *Client) scout(order func() []*url.URL) {
 	defer c.isScouting.Store(false)
 	_ = c.goRound(context.Background(), order, min(c.cfg.Patience, scoutPatience), func(ctx context.Context, box *url.URL, _ func()) error {

@@ -12,17 +12,21 @@ import (
 )
 
 const (
-	// latePoll is how soon a request that is waiting learns that its client has closed the connection. In an
-	// overload thousands wait, and looking more often would take the time that they are waiting for.
+	// latePoll is how soon a request that is waiting learns that its client has closed the
+	// connection. In an overload thousands wait, and looking more often would take the time that
+	// they are waiting for.
 	latePoll = 1500 * time.Millisecond
-	// earlyPoll is the first look for a request that may be costly to go on with, such as a service's call.
+	// earlyPoll is the first look for a request that may be costly to go on with, such as a
+	// service's call.
 	earlyPoll = 100 * time.Millisecond
 )
 
-// A watch is an Exchange's state as a context. Only when something waits on it does it take a channel, and look for the client's leaving.
+// A watch is an Exchange's state as a context. Only when something waits on it does it take a
+// channel, and look for the client's leaving.
 type watch struct {
 	isCancelled, isWatched, isAged atomic.Bool
-	// hasWholeRequest is set at the end of the body. Until then a client that has closed its end still has something to say.
+	// hasWholeRequest is set at the end of the body. Until then a client that has closed its end
+	// still has something to say.
 	hasWholeRequest atomic.Bool
 	// isEnding is set once an answer of known length has begun.
 	isEnding atomic.Bool
@@ -62,9 +66,10 @@ func (x *Exchange) Err() error {
 	return inner.Err()
 }
 
-// Value answers admission.Unread, once for each request. It may be asked long after the request was read, as of one that
-// was held through a cut. That time was not spent in the socket, and hundreds of such reads would pass for a flood.
-// It also answers api.TryKey and admission.Left, so every door knows both.
+// Value answers admission.Unread, once for each request. It may be asked long after the request was
+// read, as of one that was held through a cut. That time was not spent in the socket, and hundreds
+// of such reads would pass for a flood. It also answers api.TryKey and admission.Left, so every
+// door knows both.
 func (x *Exchange) Value(key any) any {
 	switch key {
 	case api.TryKey{}:
@@ -89,7 +94,8 @@ func (x *Exchange) dropIfLeft() (hasLeft bool) {
 	return x.isCancelled.Load()
 }
 
-// unread asks the kernel only if that could tell the gate anything. In a flood, the call is a twentieth of a refusal's cost.
+// unread asks the kernel only if that could tell the gate anything. In a flood, the call is a
+// twentieth of a refusal's cost.
 func (x *Exchange) unread() time.Duration {
 	const (
 		plainlyPrompt = 10 * time.Millisecond

@@ -19,7 +19,8 @@ func (e *Engine) tell(c change) {
 	}
 }
 
-// Published hears of a new version or a deletion, and of the version that it follows, if any. It doesn't block.
+// Published hears of a new version or a deletion, and of the version that it follows, if any. It
+// doesn't block.
 func (e *Engine) Published(rec, previous object.Record) { e.tell(change{rec: rec, previous: previous}) }
 
 // Erased hears that a version is gone for good. It doesn't block.
@@ -28,7 +29,8 @@ func (e *Engine) Erased(rec object.Record) { e.tell(change{rec: rec, erased: tru
 func (e *Engine) apply(c change) {
 	var wanted []placement.Prefetch
 	consider := func(p object.Piece) {
-		// A new version may be read within moments, so it goes before a fill, and is paid for after.
+		// A new version may be read within moments, so it goes before a fill, and is paid for
+		// after.
 		if !e.mayGuess() || !e.Net.Budget().Allows(budget.Hint, budget.Cost{Messages: 1}) {
 			return
 		}

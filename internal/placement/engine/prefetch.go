@@ -7,13 +7,14 @@ import (
 	"harborline.example/tidewater/internal/transport/budget"
 )
 
-// maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no read is waiting
-// for the uplink, so they take its idle time, and a read that comes finds little in its way.
+// maxFillingBytes of prefetches that are in no hurry may be under way. They are begun only while no
+// read is waiting for the uplink, so they take its idle time, and a read that comes finds little in
+// its way.
 const maxFillingBytes = 2 * object.PieceBytes
 
 const (
-	// Each byte that reads have needed from other sites earns bytesPerNeeded of prefetching, and each
-	// read of a client's earns messagesPerRead of any background work.
+	// Each byte that reads have needed from other sites earns bytesPerNeeded of prefetching, and
+	// each read of a client's earns messagesPerRead of any background work.
 	bytesPerNeeded  = 2
 	messagesPerRead = 2
 )

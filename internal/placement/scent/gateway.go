@@ -75,8 +75,9 @@ func (s *Scent) tellMatesLocked() {
 	}
 }
 
-// speakLocked sends the site's news to the nearest sites, and to any others that count this one among their
-// nearest. Nearness isn't mutual: an outlying site needs news from sites that have many nearer neighbours.
+// speakLocked sends the site's news to the nearest sites, and to any others that count this one
+// among their nearest. Nearness isn't mutual: an outlying site needs news from sites that have many
+// nearer neighbours.
 func (s *Scent) speakLocked(members *roster.Roster, news message) {
 	if news.items == 0 {
 		return

@@ -1,8 +1,10 @@
 // Package admission keeps the work that a box has begun to what it can finish.
 //
-// There is one rule. While work that is ready waits too long for the CPU, in the scheduler or in the sockets, the number of reads
-// under way is limited, and the rest queue. If that queue stands, the overload is a lasting one, and reads are refused instead of
-// kept waiting, all but the smallest few. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken for overload.
+// There is one rule. While work that is ready waits too long for the CPU, in the scheduler or in
+// the sockets, the number of reads under way is limited, and the rest queue. If that queue stands,
+// the overload is a lasting one, and reads are refused instead of kept waiting, all but the
+// smallest few. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken
+// for overload.
 package admission
 
 import (
@@ -17,26 +19,27 @@ import (
 )
 
 const (
-	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on its way.
+	// targetLag is the most that a gate tolerates. The ledger's news waits this long at each box on
+	// its way.
 	targetLag = 100 * time.Millisecond
 	// Below idleLag, nothing is waiting for the CPU.
 	idleLag = targetLag / 5
 	// In a lasting overload, a read that has lain for over tooLate is refused.
 	tooLate = 2 * targetLag
-	// It is a flood when requests that lay in their sockets for longer than that outnumber prompt ones by floodReads,
-	// which is over half a second of a busy box's reads.
+	// It is a flood when requests that lay in their sockets for longer than that outnumber prompt
+	// ones by floodReads, which is over half a second of a busy box's reads.
 	floodReads = 64
 	// leastLimit keeps work moving when the lag is the machine's, and no limit would lower it.
 	leastLimit = 16
-	// The queue stands once someone has waited maxWait, which is longer than a passing stall or a cold
-	// start takes, or maxWaiting are in it. Each one's stack is more work for the collector.
+	// The queue stands once someone has waited maxWait, which is longer than a passing stall or a
+	// cold start takes, or maxWaiting are in it. Each one's stack is more work for the collector.
 	maxWait    = 4 * time.Second
 	maxWaiting = 512
 	// shortWait is all that anyone waits in a lasting overload. Past it the queue is always served
 	// newest first, since serving it in order would make everyone that late.
 	shortWait = 500 * time.Millisecond
-	// A pause leaves a backlog that looks like a flood. So after a stall of at least pause, and for that long, up to
-	// pauseRoom reads may queue. A box with CPU to spare has served them by then.
+	// A pause leaves a backlog that looks like a flood. So after a stall of at least pause, and for
+	// that long, up to pauseRoom reads may queue. A box with CPU to spare has served them by then.
 	pause     = time.Second
 	pauseRoom = 16 * maxWaiting
 	// calmSpell is how long there must have been room for the limit to go. A flood comes in gusts.
@@ -45,9 +48,9 @@ const (
 	missShare = 32
 )
 
-// Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay in its socket.
-// The measured lag comes from timers, and so misses this wait. It matters: other boxes' answers wait in sockets too,
-// and a client that is kept waiting opens another connection.
+// Unread is a context key. Its value, if it has one, is the time.Duration for which the request lay
+// in its socket. The measured lag comes from timers, and so misses this wait. It matters: other
+// boxes' answers wait in sockets too, and a client that is kept waiting opens another connection.
 type Unread struct{}
 
 // Left is a context key. Its value, if it has one, is true if the request's client has left.
@@ -56,18 +59,21 @@ type Left struct{}
 
 type missKey struct{}
 
-// Miss marks a read whose bytes must come from other boxes. That costs several times what a hit does, and costs them too.
+// Miss marks a read whose bytes must come from other boxes. That costs several times what a hit
+// does, and costs them too.
 func Miss(ctx context.Context) context.Context { return context.WithValue(ctx, missKey{}, true) }
 
-// A Clock stops while the box can't run, as liveness.Clock does. A queue that stood still through a pause says nothing of the load.
+// A Clock stops while the box can't run, as liveness.Clock does. A queue that stood still through a
+// pause says nothing of the load.
 type Clock interface {
 	Since(time.Time) time.Duration
 	Lag() time.Duration
 }
 
-// A Gate limits the reads that are under way. It has no limit until lag has been over the target twice running, or there is a flood.
-// Then the limit halves while that lasts, grows while it doesn't, and goes when nobody has waited for a while.
-// Work that waits here costs nothing, where work that waits to run delays everything else.
+// A Gate limits the reads that are under way. It has no limit until lag has been over the target
+// twice running, or there is a flood. Then the limit halves while that lasts, grows while it
+// doesn't, and goes when nobody has waited for a while. Work that waits here costs nothing, where
+// work that waits to run delays everything else.
 type Gate struct {
 	Clock Clock
 
@@ -93,13 +99,15 @@ type Gate struct {
 	excess   sizes     // of the reads that could not enter at once
 	waiting  list.List // of *waiter, oldest first
 
-	// shedFirstTryAt is when a first try was last refused. Until they all find room, no retry gets any.
+	// shedFirstTryAt is when a first try was last refused. Until they all find room, no retry gets
+	// any.
 	shedFirstTryAt time.Time
 
 	stalled    bool      // the last lag was at least shortWait
 	rationedAt time.Time // when rationing was last needed
 	lateTurns  int       // how many requests in a row have been taken up too late
-	// lateLead is how many more reads were too late than were not, since the last Adjust. keptUpAt is when most last were not.
+	// lateLead is how many more reads were too late than were not, since the last Adjust. keptUpAt
+	// is when most last were not.
 	lateLead int
 	keptUpAt time.Time
 }
@@ -116,7 +124,8 @@ func (g *Gate) Limited() bool { return g.limited.Load() }
 // Shed counts those who were refused.
 func (g *Gate) Shed() int64 { return g.shed.Load() }
 
-// MayWait refuses a read that would be the nth to wait elsewhere, if it would have been refused a wait here.
+// MayWait refuses a read that would be the nth to wait elsewhere, if it would have been refused a
+// wait here.
 func (g *Gate) MayWait(ctx context.Context, nth int) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -130,7 +139,8 @@ func (g *Gate) fullLocked(waiting int) bool {
 	return waiting >= pauseRoom || waiting >= maxWaiting && time.Since(g.woke) >= pause && g.Clock.Lag() < pause
 }
 
-// drainingLocked reports whether the box is so far behind with its sockets that, for a moment, it must do little but refuse.
+// drainingLocked reports whether the box is so far behind with its sockets that, for a moment, it
+// must do little but refuse.
 func (g *Gate) drainingLocked() bool { return time.Since(g.swamped) < 2*targetLag }
 
 // Shedding reports whether the overload is a lasting one.
@@ -149,13 +159,15 @@ func (g *Gate) Screen(ctx context.Context, bytes int64) error {
 	return g.screenLocked(ctx, unread, bytes)
 }
 
-// isShutLocked reports whether a lasting overload leaves no room even for a read that has only just come.
+// isShutLocked reports whether a lasting overload leaves no room even for a read that has only just
+// come.
 func (g *Gate) isShutLocked() bool {
 	isFull := g.inside >= g.limit && g.waiting.Len() >= g.limit/4
 	return g.Shedding() && g.limit > 0 && (isFull || g.inside >= leastLimit/8 && g.lateTurns == 0 && g.drainingLocked())
 }
 
-// screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most, and the sooner the cheaper.
+// screenLocked refuses a read that may neither enter nor wait. In a lasting overload that is most,
+// and the sooner the cheaper.
 func (g *Gate) screenLocked(ctx context.Context, unread time.Duration, bytes int64) error {
 	g.noteLocked(unread)
 	switch {
@@ -180,8 +192,9 @@ func (g *Gate) noteExcessLocked(bytes int64) {
 	g.excess.add(bytes)
 }
 
-// shedLocked refuses a read that there is no time or room for, unless nearly all such reads are larger. Then it is
-// they that overload the box, and refusing this one too would do next to nothing to end that.
+// shedLocked refuses a read that there is no time or room for, unless nearly all such reads are
+// larger. Then it is they that overload the box, and refusing this one too would do next to nothing
+// to end that.
 func (g *Gate) shedLocked(ctx context.Context, bytes int64) error {
 	g.noteExcessLocked(bytes)
 	g.shedding.Store(true)
@@ -241,8 +254,9 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 	return ctx.Err()
 }
 
-// givesWayLocked has a miss give up its place for each read that found none, so the CPU that refusing leaves
-// goes to the reads that need least of it. If there are no hits to take the places, room appears and the misses have it.
+// givesWayLocked has a miss give up its place for each read that found none, so the CPU that
+// refusing leaves goes to the reads that need least of it. If there are no hits to take the places,
+// room appears and the misses have it.
 func (g *Gate) givesWayLocked() bool {
 	if g.owed == 0 {
 		return false
@@ -255,7 +269,8 @@ func (g *Gate) givesWayLocked() bool {
 	return true
 }
 
-// noteLocked sets a limit as soon as a flood may have begun. What a pause has left looks the same, and only time will tell them apart.
+// noteLocked sets a limit as soon as a flood may have begun. What a pause has left looks the same,
+// and only time will tell them apart.
 func (g *Gate) noteLocked(unread time.Duration) {
 	if unread < idleLag {
 		g.late = max(g.late-1, 0)
@@ -272,7 +287,8 @@ func (g *Gate) noteLocked(unread time.Duration) {
 	} else {
 		g.lateLead--
 	}
-	// The sockets are a queue too. If it stands while few wait at the gate, the box is losing before reads even get here.
+	// The sockets are a queue too. If it stands while few wait at the gate, the box is losing
+	// before reads even get here.
 	if !g.Shedding() && g.limit > 0 && unread > pause {
 		g.shedding.Store(g.Clock.Since(time.Now().Add(-unread)) > pause)
 	}
@@ -300,7 +316,8 @@ func (g *Gate) admitLocked() {
 	}
 }
 
-// firstOfAnOldQueueLocked is the newest waiter, unless one of the smallest few is there. The newcomers would bury that one for good.
+// firstOfAnOldQueueLocked is the newest waiter, unless one of the smallest few is there. The
+// newcomers would bury that one for good.
 func (g *Gate) firstOfAnOldQueueLocked() *list.Element {
 	spared := g.excess.sparedBelow()
 	for place := g.waiting.Front(); place != nil; place = place.Next() {
@@ -311,7 +328,8 @@ func (g *Gate) firstOfAnOldQueueLocked() *list.Element {
 	return g.waiting.Back()
 }
 
-// dropLateLocked refuses those who have waited for too long in a lasting overload. The smallest few may wait as in a passing one.
+// dropLateLocked refuses those who have waited for too long in a lasting overload. The smallest few
+// may wait as in a passing one.
 func (g *Gate) dropLateLocked() {
 	spared := g.excess.sparedBelow()
 	for next := g.waiting.Front(); next != nil; {
@@ -332,7 +350,8 @@ func (g *Gate) dropLateLocked() {
 	}
 }
 
-// Adjust takes one measurement of the lag, and reports whether there is a limit, in which case the next should come soon.
+// Adjust takes one measurement of the lag, and reports whether there is a limit, in which case the
+// next should come soon.
 func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

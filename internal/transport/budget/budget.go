@@ -36,7 +36,8 @@ const (
 	guessLag = 5 * time.Millisecond
 	// Beyond calmLag, prices rise in step with the lateness.
 	calmLag = 20 * time.Millisecond
-	// mostWait is the longest that Wait sleeps before it looks again, since work may have earned more.
+	// mostWait is the longest that Wait sleeps before it looks again, since work may have earned
+	// more.
 	mostWait = 250 * time.Millisecond
 )
 

@@ -9,7 +9,8 @@ const (
 	// lateAnswers in a row condemn a box, if each was asked for after the last had come. So one
 	// pause, however many answers it delays, counts once.
 	lateAnswers = 3
-	// So do two transfers that straggled within straggleMemory. A thin link answers a ping promptly.
+	// So do two transfers that straggled within straggleMemory. A thin link answers a ping
+	// promptly.
 	straggleMemory = time.Minute
 )
 
@@ -42,7 +43,8 @@ type FarRecord struct {
 func (f *FarRecord) Slow(now time.Time) bool { return !f.isServed(now) }
 
 // Late notes an answer that took too long. promptAt is when the peer last gave one in time, and
-// othersPromptAt is when another far box did: unless that was meanwhile, the delay may be this end's.
+// othersPromptAt is when another far box did: unless that was meanwhile, the delay may be this
+// end's.
 func (f *FarRecord) Late(asked, now, promptAt, othersPromptAt time.Time) {
 	if promptAt.After(f.lateAt) {
 		f.lateInRow = 0

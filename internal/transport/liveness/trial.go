@@ -4,45 +4,53 @@ import (
 	"time"
 )
 
-// A site-mate that has been late is put on trial: it is probed again and again, each time together with a few other peers,
-// the controls. Whatever is wrong at this end delays the controls too, so a box that is itself slow condemns nobody.
+// A site-mate that has been late is put on trial: it is probed again and again, each time together
+// with a few other peers, the controls. Whatever is wrong at this end delays the controls too, so a
+// box that is itself slow condemns nobody.
 
 const (
-	// A delay up to nearTolerance is never held against a site-mate, since going round it costs about that.
-	// A box in another site is allowed farTolerance and a round trip, which is what one lost packet costs.
+	// A delay up to nearTolerance is never held against a site-mate, since going round it costs
+	// about that. A box in another site is allowed farTolerance and a round trip, which is what one
+	// lost packet costs.
 	nearTolerance = 20 * time.Millisecond
 	farTolerance  = 50 * time.Millisecond
-	// A probe is late if it passes the tolerance by outlierFactor times the delay of each of Witnesses controls.
-	// One would not do: a stolen box that answered quickly could then discredit all of its busy site-mates.
+	// A probe is late if it passes the tolerance by outlierFactor times the delay of each of
+	// Witnesses controls. One would not do: a stolen box that answered quickly could then discredit
+	// all of its busy site-mates.
 	outlierFactor = 4
 	Witnesses     = 2
-	// It must also pass it by peakFactor times their peaks. Among boxes that are equally busy, two are often quick by chance.
+	// It must also pass it by peakFactor times their peaks. Among boxes that are equally busy, two
+	// are often quick by chance.
 	peakFactor = 2
 	// No queue explains a delay of clearFactor times theirs.
 	clearFactor = 2 * outlierFactor
 
-	// A late probe adds one to a peer's score, and a prompt one takes one off. It is an outlier from guiltyScore until it is back
-	// at zero. Meanwhile a late probe adds two, so it takes over half of them to condemn a peer, and under a third to clear it.
+	// A late probe adds one to a peer's score, and a prompt one takes one off. It is an outlier
+	// from guiltyScore until it is back at zero. Meanwhile a late probe adds two, so it takes over
+	// half of them to condemn a peer, and under a third to clear it.
 	guiltyScore  = 5
 	highestScore = 10
 	// A verdict is upheld by upholdingProbes more that are late, in a row.
 	upholdingProbes = 2
-	// A delay of over longDelay lasts as long as several probes would, and counts twice. One pause still delays only one probe.
+	// A delay of over longDelay lasts as long as several probes would, and counts twice. One pause
+	// still delays only one probe.
 	longDelay = 150 * time.Millisecond
 
-	// An outlier stays one for at least leastSentence. That doubles with each relapse, up to longestSentence,
-	// until the peer has been well for recordLife.
+	// An outlier stays one for at least leastSentence. That doubles with each relapse, up to
+	// longestSentence, until the peer has been well for recordLife.
 	leastSentence   = 5 * time.Second
 	longestSentence = 5 * time.Minute
 	recordLife      = 10 * time.Minute
 
-	// Probes are TrialGap apart until there is a verdict. An outlier's are outlierGap apart, or what keeps them to
-	// probeBytesPerS. That doubles with each that is late, up to mostBackoff times.
+	// Probes are TrialGap apart until there is a verdict. An outlier's are outlierGap apart, or
+	// what keeps them to probeBytesPerS. That doubles with each that is late, up to mostBackoff
+	// times.
 	TrialGap       = 40 * time.Millisecond
 	outlierGap     = 250 * time.Millisecond
 	probeBytesPerS = 64 << 10
 	mostBackoff    = 3
-	// DiskGap is the time that a peer needs, from a first probe, to find that its disk is slow. The controls are given that.
+	// DiskGap is the time that a peer needs, from a first probe, to find that its disk is slow. The
+	// controls are given that.
 	DiskGap = UsualSync + 150*time.Millisecond
 )
 
@@ -54,7 +62,8 @@ func (p Path) Tolerance() time.Duration {
 	return nearTolerance
 }
 
-// ControlLimit is the longest delay of a control's that shows a peer's to be an outlier. It is negative if none would.
+// ControlLimit is the longest delay of a control's that shows a peer's to be an outlier. It is
+// negative if none would.
 func (p Path) ControlLimit(delay time.Duration) time.Duration {
 	return (delay - p.Tolerance()) / outlierFactor
 }
@@ -69,7 +78,8 @@ func ControlDelay(delay, peak time.Duration) time.Duration {
 	return max(delay, peak*peakFactor/outlierFactor)
 }
 
-// A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock. The zero value is ready.
+// A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock. The zero
+// value is ready.
 type Trial struct {
 	score     int
 	lateInRow int
@@ -98,8 +108,9 @@ type Probe struct {
 	Busy bool
 }
 
-// LeastGap is how long to leave a peer after a probe, given its worst service time. A box that stalls for seconds,
-// and runs briefly, must not be cleared within one run. But while it is late, its site-mates' readers are waiting for the verdict.
+// LeastGap is how long to leave a peer after a probe, given its worst service time. A box that
+// stalls for seconds, and runs briefly, must not be cleared within one run. But while it is late,
+// its site-mates' readers are waiting for the verdict.
 func (p Probe) LeastGap(worst time.Duration) time.Duration {
 	const afterLate = 100 * time.Millisecond
 	const afterPrompt = 500 * time.Millisecond
@@ -116,7 +127,8 @@ func (p Probe) weight() int {
 	return 1
 }
 
-// Weigh takes the outcome of a probe. Unless mayCondemn is set, a verdict of guilty only ends the trial.
+// Weigh takes the outcome of a probe. Unless mayCondemn is set, a verdict of guilty only ends the
+// trial.
 func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
 	weight := p.weight()
 	switch {

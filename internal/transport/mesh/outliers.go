@@ -16,14 +16,16 @@ import (
 const (
 	// A box is not tried again for trialRest.
 	trialRest = 500 * time.Millisecond
-	// An outlier is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would miss.
+	// An outlier is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would
+	// miss.
 	mateProbeBytes = 16 << 10
 	// In a site of more than usualMates, each probes an outlier that much less often.
 	usualMates = 8
 	// A box that is judgeLag late itself finds all others late, and judges none of them.
 	judgeLag = 50 * time.Millisecond
-	// Nor does one that finds over one in lateOneIn of its site-mates as late, and more than a round's
-	// controls can outvote. Then the site is busy, and moving roles would only add to its work.
+	// Nor does one that finds over one in lateOneIn of its site-mates as late, and more than a
+	// round's controls can outvote. Then the site is busy, and moving roles would only add to its
+	// work.
 	lateOneIn = 4
 )
 
@@ -137,10 +139,12 @@ func (m *Mesh) try(c *connection, bytes int) {
 	}
 }
 
-// waitAbout keeps probes out of step with a box that runs in snatches: just after an answer, it is running.
+// waitAbout keeps probes out of step with a box that runs in snatches: just after an answer, it is
+// running.
 func (m *Mesh) waitAbout(gap time.Duration) bool { return sleep.For(m.life, gap/2+rand.N(gap)) }
 
-// hasCaseToAnswer spares most boxes a trial: their lateness has passed, and a probe with no controls shows that.
+// hasCaseToAnswer spares most boxes a trial: their lateness has passed, and a probe with no
+// controls shows that.
 func (m *Mesh) hasCaseToAnswer(c *connection, straggledBytes int) bool {
 	isLate := func(bytes int) bool {
 		probe, err := c.probeService(m.life, c.path(), bytes)
@@ -172,7 +176,8 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 	return gap, !trial.Over() || isUneven
 }
 
-// maySpareMateLocked reports whether half of the site would still have their roles without this site-mate.
+// maySpareMateLocked reports whether half of the site would still have their roles without this
+// site-mate.
 func (m *Mesh) maySpareMateLocked(l *link) bool {
 	mates := m.matesLocked()
 	fit := 1 // this box
@@ -220,8 +225,8 @@ func (m *Mesh) matesLocked() (mates []*connection) {
 	return mates
 }
 
-// slow is peer.Link's Slow. Like fit, it needs Mesh.mu.
-// To pass a site-mate over is to fetch its share of the cache again, so that waits until the site agrees, or the verdict is upheld.
+// slow is peer.Link's Slow. Like fit, it needs Mesh.mu. To pass a site-mate over is to fetch its
+// share of the cache again, so that waits until the site agrees, or the verdict is upheld.
 func (l *link) slow() bool {
 	c := l.current
 	return c != nil && c.theirs.aside || l.alive.Trial.Upheld() || l.alive.Far.Slow(time.Now())

@@ -17,11 +17,14 @@ import (
 const (
 	// controlsPerRound has one to spare, so that two slow boxes don't excuse each other.
 	controlsPerRound = liveness.Witnesses + 1
-	// probeTimeout is the longest that a probe is waited for. A connection that is silent is closed sooner.
+	// probeTimeout is the longest that a probe is waited for. A connection that is silent is closed
+	// sooner.
 	probeTimeout = (deadTicks + 4) * tick
-	// controlsWait is how long the controls have, once the subject has answered. They may be farther away.
+	// controlsWait is how long the controls have, once the subject has answered. They may be
+	// farther away.
 	controlsWait = time.Second
-	// firstWindowBytes is what TCP sends in its first round trip after a pause. It then doubles that in each.
+	// firstWindowBytes is what TCP sends in its first round trip after a pause. It then doubles
+	// that in each.
 	firstWindowBytes = 14_000
 )
 
@@ -53,8 +56,9 @@ func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
 	return r, true
 }
 
-// controlsLocked picks fit boxes to compare one with. Site-mates are compared with each other, as far as there are enough.
-// While there is one, too few others make up the number to condemn without it: beside idle sites, every box of a busy site is slow.
+// controlsLocked picks fit boxes to compare one with. Site-mates are compared with each other, as
+// far as there are enough. While there is one, too few others make up the number to condemn without
+// it: beside idle sites, every box of a busy site is slow.
 func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	var best, rest []*connection
 	for _, l := range m.links {
@@ -78,7 +82,8 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	return controls[:min(len(controls), controlsPerRound)]
 }
 
-// run finds whether the subject is late where enough controls are not. It fails if the subject's connection does.
+// run finds whether the subject is late where enough controls are not. It fails if the subject's
+// connection does.
 func (r round) run(ctx context.Context) (liveness.Probe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -121,7 +126,8 @@ func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
 	return liveness.ControlDelay(probe.Delay, c.link.alive.Peak(time.Now()))
 }
 
-// probeService measures the other box's service time once, with a ping of so many bytes, and adds that to its record.
+// probeService measures the other box's service time once, with a ping of so many bytes, and adds
+// that to its record.
 func (c *connection) probeService(ctx context.Context, path liveness.Path, bytes int) (liveness.Probe, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()

@@ -22,7 +22,8 @@ const (
 type upkeep struct {
 	// first and again have the links that want a dial, longest waiting first.
 	first, again []*link
-	// unawaited counts the first dials and the lanes' that are under way, which share the dialPace's window.
+	// unawaited counts the first dials and the lanes' that are under way, which share the
+	// dialPace's window.
 	unawaited int
 	redials   int
 }
@@ -30,7 +31,8 @@ type upkeep struct {
 // kept reports whether the box is wanted before anyone calls it.
 func (l *link) kept() bool { return l.planned || l.isNATRelay || len(l.waiters) > 0 }
 
-// dueLocked reports whether a link wants a dial that nobody is waiting on. The boxes of a silent site want none: its probes stand for them all.
+// dueLocked reports whether a link wants a dial that nobody is waiting on. The boxes of a silent
+// site want none: its probes stand for them all.
 func (m *Mesh) dueLocked(l *link, now time.Time) bool {
 	if !l.kept() || l.dialing != nil || l.current != nil && !l.current.stalled() {
 		return false
@@ -57,7 +59,8 @@ func (m *Mesh) setDueLocked(due []*link) {
 	m.keepUpLocked()
 }
 
-// redialNowLocked spares a link the wait for its backoff and the next tick. The budget must still allow it.
+// redialNowLocked spares a link the wait for its backoff and the next tick. The budget must still
+// allow it.
 func (m *Mesh) redialNowLocked(l *link) {
 	l.nextDial = time.Now()
 	m.upkeep.again = append(m.upkeep.again, l)

@@ -15,39 +15,48 @@ const (
 	maxAttempts = 32
 	// misledPatience is as long as a read is ever held for a client who has not asked to wait.
 	misledPatience = 10 * time.Second
-	// stalledPatience is how long a transfer that has been misled may go with no bytes, before it is broken off. It outlasts the longest queue on an uplink.
+	// stalledPatience is how long a transfer that has been misled may go with no bytes, before it
+	// is broken off. It outlasts the longest queue on an uplink.
 	stalledPatience = 2 * misledPatience
-	// slack is how late an answer may be, beyond twice what it should take, before anything is done about it.
+	// slack is how late an answer may be, beyond twice what it should take, before anything is done
+	// about it.
 	slack = 10 * time.Millisecond
-	// lostAfter is how long a box that is running gets before it is given up on. The request or the answer may have gone down with a connection.
+	// lostAfter is how long a box that is running gets before it is given up on. The request or the
+	// answer may have gone down with a connection.
 	lostAfter = 5 * time.Second
-	// renewAfter is how often a lead is told that a chunk is still wanted, so that it doesn't take the asker to have given up.
+	// renewAfter is how often a lead is told that a chunk is still wanted, so that it doesn't take
+	// the asker to have given up.
 	renewAfter = time.Second
-	// stalledAfter is how long another site's box may send nothing of a request before it is replaced, whatever the budget for hedges.
+	// stalledAfter is how long another site's box may send nothing of a request before it is
+	// replaced, whatever the budget for hedges.
 	stalledAfter = 1200 * time.Millisecond
-	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it answers meanwhile.
-	// It may have a disk that hangs, and no probe would show that.
+	// ignoredFor is how long a box that has let a request go unanswered is asked last, unless it
+	// answers meanwhile. It may have a disk that hangs, and no probe would show that.
 	ignoredFor = time.Minute
-	// leadWait is how long a lead may take over its own source, which it hedges by itself. No source is expected to take longer.
+	// leadWait is how long a lead may take over its own source, which it hedges by itself. No
+	// source is expected to take longer.
 	leadWait = 500 * time.Millisecond
-	// A lead whose service time is over longestMateService is not waited for like that, since the delay is its own.
+	// A lead whose service time is over longestMateService is not waited for like that, since the
+	// delay is its own.
 	longestMateService = 40 * time.Millisecond
-	// Each chunk that comes pays for hedgeShare of a hedge or a retry. When everything is late because
-	// the box or its uplink is overloaded, asking twice would keep it late. hedgeBurst covers the reads
-	// that one bad moment holds up.
+	// Each chunk that comes pays for hedgeShare of a hedge or a retry. When everything is late
+	// because the box or its uplink is overloaded, asking twice would keep it late. hedgeBurst
+	// covers the reads that one bad moment holds up.
 	hedgeShare = 0.04
 	hedgeBurst = 24
-	// A Tick looks at every job, and every late job asks for Ticks. So that thousands don't keep a box too busy
-	// to end them, the next waits restPerLateJob for each that is long overdue.
+	// A Tick looks at every job, and every late job asks for Ticks. So that thousands don't keep a
+	// box too busy to end them, the next waits restPerLateJob for each that is long overdue.
 	restPerLateJob = 100 * time.Microsecond
-	// switchCost must be saved by taking a read's next chunk from another box, since that is another request.
+	// switchCost must be saved by taking a read's next chunk from another box, since that is
+	// another request.
 	switchCost = 2 * time.Millisecond
 	// referrerCost puts a box that has pointed elsewhere behind those that it pointed to.
 	referrerCost = 200 * time.Millisecond
 )
 
-// patience is how long a request of this priority may be overtaken by more urgent ones. It is bounded, so none starves.
-// What is wanted soon takes its turn with the rest of reads, so that a range is finished before the next is begun.
+// patience is how long a request of this priority may be overtaken by more urgent ones. It is
+// bounded, so none starves. What is wanted soon takes its turn with the rest of reads, so that a
+// range is finished before the next is begun.
 func (p Priority) patience() time.Duration {
 	return [...]time.Duration{0, 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
@@ -133,8 +142,9 @@ func (m *Machine) launch(now time.Duration) {
 	c.release()
 }
 
-// dropLostRelays ends the waits of boxes that have given this one up by now. They can't call a request off, so
-// without this the queue would keep all that was read ahead for riders who have left, in front of those who haven't.
+// dropLostRelays ends the waits of boxes that have given this one up by now. They can't call a
+// request off, so without this the queue would keep all that was read ahead for riders who have
+// left, in front of those who haven't.
 func (m *Machine) dropLostRelays(j *job, now time.Duration) {
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool { return w.hasGivenUp(now) })
 }
@@ -169,7 +179,8 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 	}
 }
 
-// choose finds the source to try next: the first site-mate or Feeder that isn't slow, or else whichever box should answer soonest.
+// choose finds the source to try next: the first site-mate or Feeder that isn't slow, or else
+// whichever box should answer soonest.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
 	if piece := j.rec.PieceOf(j.near); piece != c.piece {
 		c.piece = piece
@@ -218,7 +229,8 @@ func (c *chooser) ignores(box roster.Box) bool {
 	return ok && c.now-at < ignoredFor
 }
 
-// noteIgnored remembers a box that is running and has not answered. A site-mate that has sent other chunks meanwhile is only busy.
+// noteIgnored remembers a box that is running and has not answered. A site-mate that has sent other
+// chunks meanwhile is only busy.
 func (c *chooser) noteIgnored(a *attempt) {
 	maps.DeleteFunc(c.ignoredBy, func(box roster.Box, _ time.Duration) bool { return !c.ignores(box) })
 	if !c.ignores(a.Box) && !c.view.Contact(a.Box).Suspect && !c.view.Starved() && !(a.Mate && c.senders[a.Box] > a.sent) {
@@ -226,8 +238,9 @@ func (c *chooser) noteIgnored(a *attempt) {
 	}
 }
 
-// noteOvertaken remembers the other sites' boxes that a later request has beaten. One that was only late
-// clears itself when its answer comes. One that sends nothing would otherwise stay the first choice, and use up the hedges.
+// noteOvertaken remembers the other sites' boxes that a later request has beaten. One that was only
+// late clears itself when its answer comes. One that sends nothing would otherwise stay the first
+// choice, and use up the hedges.
 func (c *chooser) noteOvertaken(j *job, winner *attempt) {
 	for i := range j.attempts {
 		if a := &j.attempts[i]; a.open && !a.Mate && a.sent < winner.sent {
@@ -236,13 +249,15 @@ func (c *chooser) noteOvertaken(j *job, winner *attempt) {
 	}
 }
 
-// isMute reports whether a box has been silent for too long to be merely late, while others have answered.
+// isMute reports whether a box has been silent for too long to be merely late, while others have
+// answered.
 func (c *chooser) isMute(box roster.Box) bool {
 	return c.ignores(box) && c.now-c.ignoredBy[box] >= leadWait
 }
 
-// tried reports whether a source need not be asked again. One that referred this box elsewhere may be asked once more,
-// with the role NoReferral, which forbids another referral. A Feeder in another site has not been asked at all.
+// tried reports whether a source need not be asked again. One that referred this box elsewhere may
+// be asked once more, with the role NoReferral, which forbids another referral. A Feeder in another
+// site has not been asked at all.
 func (j *job) tried(s Source) bool {
 	return slices.ContainsFunc(j.attempts, func(a attempt) bool {
 		mayRepeat := !a.open && a.Role != s.Role && (s.Role == NoReferral || a.Role == Feeder && !a.Mate)
@@ -340,7 +355,8 @@ func (m *Machine) isLate(j *job, now time.Duration) (late bool) {
 	return late
 }
 
-// overdue gives up on a box that has stopped. One that is only slow is probed, and hedged if the budget allows.
+// overdue gives up on a box that has stopped. One that is only slow is probed, and hedged if the
+// budget allows.
 func (c *chooser) overdue(j *job, i int) {
 	a := &j.attempts[i]
 	waited := c.now - a.sent
@@ -369,9 +385,11 @@ func (c *chooser) overdue(j *job, i int) {
 	}
 }
 
-// hedge asks another source, if the budget allows. To replace a box that sends nothing adds nothing to the uplink's load, so that needs
-// no budget. The box is at fault if much later requests have been answered. If none has been made, one trial in each lostAfter finds out.
-// That is made in a queue too, until a second box is seen to be as slow: one that sends slowly looks like a thin uplink.
+// hedge asks another source, if the budget allows. To replace a box that sends nothing adds nothing
+// to the uplink's load, so that needs no budget. The box is at fault if much later requests have
+// been answered. If none has been made, one trial in each lostAfter finds out. That is made in a
+// queue too, until a second box is seen to be as slow: one that sends slowly looks like a thin
+// uplink.
 func (c *chooser) hedge(j *job, late *attempt) {
 	isStalled := !late.Mate && c.now-late.sent >= stalledAfter && !c.view.Starved()
 	contact := c.view.Contact(late.Box)
@@ -390,7 +408,8 @@ func (c *chooser) hedge(j *job, late *attempt) {
 		c.Stats.Hedges++
 		c.ask(j, from)
 	case isStalled && !isQueued && !j.found:
-		// Every source has been asked, perhaps through a relay that passes nothing on. A search asks the boxes themselves.
+		// Every source has been asked, perhaps through a relay that passes nothing on. A search
+		// asks the boxes themselves.
 		for i := range j.attempts {
 			c.close(j, &j.attempts[i])
 		}

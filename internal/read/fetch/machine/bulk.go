@@ -2,9 +2,10 @@ package machine
 
 import "time"
 
-// A site's boxes share one uplink, so they share one budget for it. Each tells the others when its answers will hold the link,
-// and fits its bulk into the gaps. A start is never held back. It finds the way clear because its time is booked, and because
-// while starts are likely, prefetches leave half of the link idle.
+// A site's boxes share one uplink, so they share one budget for it. Each tells the others when its
+// answers will hold the link, and fits its bulk into the gaps. A start is never held back. It finds
+// the way clear because its time is booked, and because while starts are likely, prefetches leave
+// half of the link idle.
 
 const (
 	// Starts are likely for startMemory after the last that the site asked for.
@@ -17,7 +18,8 @@ const (
 	longestBooking = 250 * time.Millisecond
 )
 
-// A Booking tells site-mates that answers will begin to come after a round trip, and hold the uplink for so long.
+// A Booking tells site-mates that answers will begin to come after a round trip, and hold the
+// uplink for so long.
 type Booking struct {
 	RTT, Wire time.Duration
 	// HasStart is set if a reader is waiting to begin with any of them.
@@ -79,8 +81,9 @@ func (c *chooser) book(j *job, from Source) {
 
 func (p Priority) isPrefetch() bool { return p == Soon || p == Background }
 
-// siteWait is how long until the site's budget has room for a job, if a reader's may join a queue so long. A prefetch joins none.
-// No job gives way beyond its turn, so a site-mate that books too much can delay it only that long.
+// siteWait is how long until the site's budget has room for a job, if a reader's may join a queue
+// so long. A prefetch joins none. No job gives way beyond its turn, so a site-mate that books too
+// much can delay it only that long.
 func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Duration {
 	if len(j.attempts) > 0 { // it has had its turn
 		return 0
@@ -126,7 +129,8 @@ func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
 	return !c.hasRoom(j, last.from, queue)
 }
 
-// hasRoom reports whether a job may be asked of another site now. If only time is lacking, it asks to be woken.
+// hasRoom reports whether a job may be asked of another site now. If only time is lacking, it asks
+// to be woken.
 func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
 	wait, inWindow := c.uplink.room(from, j.priority, queue, c.now)
 	if inWindow && max(wait, c.siteWait(j, from, queue)) > 0 {
