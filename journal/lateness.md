@@ -24,9 +24,27 @@ A site of 40 boxes on two cores took 700 reads a second, and ran for 1% of the t
 | --- | --: | --- | --: | --: | --: |
 | the queue alone | 7,665 | not in 45 s | 222,043 | 56,456 | 181,571 |
 | and the budget, with no far trials | 0 | after 19 s | 14,319 | 5,604 | 58,740 |
+| the same, with a client that honours the headers | 3,634 | after 16 s | 38,182 | 5,459 | 16,312 |
+| 0.3.0 | 1,836 | not in 31 s | | | 50,289 |
 
 The first run shared its cores with another measurement for a while, and lasted 14 s longer. But it shows a wrong guess: that holding was the whole cause.
+In the last two runs the lab's own player stalled for 3 s. A client that honours "later" gives up reads that one which ignores it gets after 10 s.
 The boxes' trials of each other were four times as many messages as their chunks.
+
+## The port's line
+
+Four boxes on one core were offered five times their capacity for 16 or 20 s, by clients that wait 3 s. Half of the reads were hits.
+
+| | goodput, of capacity | what the profile showed |
+| --- | --- | --- |
+| 0.3.0 | 0.77 | |
+| the queue, and then the budget | 0.86, 0.74 | A third of the CPU accepted and closed connections whose clients had left. |
+| a line of 128, once a newcomer has given up at a refusing box | 0.66, 0.86 | The line had only moved: 3,400 requests waited to be taken up. |
+| and one newcomer for each eight answers | 0.82, 0.93; 1.34 on quieter cores | **It failed `TestRefusingDoesNotKeepABoxFromTheLedger` twice in three:** probes could not connect. |
+
+At twice its capacity the site gave 1.19 to 1.35 with every build. Goodput passes 1 because misses are refused first. It is prompt 2 to 6 s after the flood.
+
+Taking requests up newest first was not built. Among riders who ask again at once, those at the bottom would never be heard.
 
 ## The budget
 
@@ -53,4 +71,6 @@ It may take twice the bytes that reads needed from other sites. On `rush` (seed 
 | | MB between sites in the first 30 s | in all | reads that then left their site |
 | --- | --: | --: | --: |
 | 0.3.0 | 681 | 817 | 0.3% |
-| with the budget | 553 | 817 | 0.9% |
+| with the budget, twice | 553, 562 | 817, 802 | 0.9%, 0.7% |
+
+The p99 was 16 ms, against 50 and 30. The lab's own links ran 13 and 4 ms late in those two runs, so they can't say what the cost is. But it is near the 1% at which a p99 jumps.

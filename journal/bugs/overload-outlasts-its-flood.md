@@ -18,6 +18,8 @@ Holding 16 shed reads in place of 512 was tried, to refuse sooner. Among 30 boxe
 It lies before the gate, in requests that have yet to be read, and a box can't refuse one without reading it. A few reads that come just after the flood still wait behind it, for up to 25 s.
 The judge now excuses a refusal only while the gate has a limit. Both of those runs broke no promise by it.
 
+With [one queue for held reads](../lateness.md), 30 boxes took 45 and 35 s, and 0.3.0 took 30 and 35 s on the same two seeds. The backlog ended at the same time or one step later, and the rest is a p99 that stays near its limit.
+
 **Test.** `TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded` in `internal/read/delivery` fails without the fix. `TestKnownIssueStarvedBoxesGetOverAFloodInTime` in `lab/scale` is expected to fail.
 It excuses only a recovery in 35 or 40 s. It takes 24 GB and some minutes, so it runs only with `-large`.
 
