@@ -1,9 +1,9 @@
 # Trying to refute the limits
 
 **Problem.** A review of the design called twelve known issues unavoidable, and a part of a thirteenth. An independent check tried to cure each, without breaking
-a promise. A refusal counts as a cure, unless it falls on a client that is owed an answer. All of this is by reading and reasoning, but for the one fix.
+a promise. A refusal counts as a cure, unless it falls on a client that is owed an answer. All of this is by reading and reasoning, but for the two fixes.
 
-**Result.** Three were refuted in part. One of those is now mended as far as it can be, and two stay open, each with fixes to try. The others stand, and are in
+**Result.** Three were refuted in part. One of those is now mended as far as it can be, one is narrowed, and that and the third stay open, with fixes to try. The others stand, and are in
 [the guarantees](../docs/GUARANTEES.md#what-all-of-them-assume). The argument that failed was the same each time: it showed that the *worst* case looks like a good one, and the row covered more.
 
 ## Refuted in part
@@ -11,7 +11,7 @@ a promise. A refusal counts as a cure, unless it falls on a client that is owed 
 | bug | what the argument missed | what stands |
 | --- | --- | --- |
 | [A box that is put back whole](bugs/k17-restored-image-serves-a-deleted-file.md) | Only an image has the same bytes as a power cut. Files that `cp`, `tar` or `rsync` put back have new times of birth. **Built:** such a box waits for a leader. On real processes it gave 503 where it had served the deleted file. | An image of a file system. A TPM's counter or a hypervisor's generation ID would show one, but no box can be assumed to have them. |
-| [A slow clock](bugs/k40-slow-clock-prolongs-a-link.md) | A neighbour's date was rejected since it may be a lie, but a lie is harmless if the date only ever refuses. A machine can also know that it has no clock. **Open:** it needs a field in polls, and real hardware. | A lone box whose clock runs, and is wrong. Revoked certificates, until it catches up. Both are in [security](../docs/SECURITY.md#private-buckets). |
+| [A slow clock](bugs/k40-slow-clock-prolongs-a-link.md) | A neighbour's date was rejected since it may be a lie, but a lie is harmless if the date only ever refuses. **Built** for site-mates, whose reads a thief can spoil anyway. Asking only the parent was tried first, and missed one box of six. **Open:** a machine can also know that it has no clock, which needs real hardware to try. | A lone box whose clock runs, and is wrong. Revoked certificates, until it catches up. Both are in [security](../docs/SECURITY.md#private-buckets). |
 | [Revoking a silent box](bugs/revoking-a-silent-box-misses-its-orphans.md) | Other boxes may have heard its count. And the ledger knows when there has been a recovery, which is when orphans matter. **Open:** it needs a message and an entry. | The files of a box that told nobody. |
 
 The birth time is used alone. An inode's number was rejected, since some file systems change it at each mount, and a box would then refuse after a mere power cut.

@@ -77,6 +77,8 @@ func latest(d replica.Date, own time.Time) time.Time {
 		return d.Earliest.Add(d.Lag)
 	case ahead < -replica.ClockTolerance:
 		return d.Earliest.Add(math.MaxInt64) // the machine may have been off for any length of time
+	case d.Rumoured.After(own) && d.Rumoured.After(d.Earliest):
+		return d.Rumoured
 	case ahead < 0:
 		return d.Earliest
 	}

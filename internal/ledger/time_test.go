@@ -152,6 +152,50 @@ func TestAMachineThatRebootsInACutTakesTheDateFromATrustedBox(t *testing.T) {
 	}
 }
 
+// bootWithASlowClock cuts some boxes off, and later reboots those that are stopped. Their clocks are
+// slow by less than the cut has lasted, so their ledgers don't show it.
+func (n *network) bootWithASlowClock(running []roster.Box, stopped ...roster.Box) {
+	time.Sleep(2 * voting.LedgerTick)
+	side := slices.Concat(running, stopped)
+	n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+		return slices.Contains(side, from) == slices.Contains(side, to)
+	})
+	time.Sleep(3 * time.Minute)
+	for _, box := range stopped {
+		n.reboot(box, -2*time.Minute)
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate(t *testing.T) {
+	site := []roster.Box{"s3-0", "s3-1", "s3-2"}
+	for i, running := range site {
+		t.Run(string(running), func(t *testing.T) {
+			simulate(t, shape{sites: 4, boxes: 3, trusted: oneOrdinarySite.trusted}, func(n *network) {
+				stopped := slices.Delete(slices.Clone(site), i, i+1)
+				n.bootWithASlowClock([]roster.Box{running}, stopped...)
+				for _, box := range stopped {
+					_, isCurrent := n.at(box).Date()
+					ahead := time.Until(n.at(box).Latest())
+					if ahead < 0 || ahead > 30*time.Second || isCurrent {
+						n.Errorf("%s ends links %v early; its date is current: %t", box, ahead, isCurrent)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnOrdinaryBoxOfAnotherSiteCannotEndARebootedBoxsLinks(t *testing.T) {
+	simulate(t, shape{sites: 5, boxes: 1, trusted: oneOrdinarySite.trusted}, func(n *network) {
+		n.bootWithASlowClock([]roster.Box{"s3-0"}, "s4-0")
+		box := n.at("s4-0")
+		if !box.Latest().Equal(box.Now()) {
+			n.Errorf("its clock says %v, and it ends links by %v", box.Now(), box.Latest())
+		}
+	})
+}
+
 // Only one box of a site looks beyond it in a cut, and an ordinary box can't vouch for the date.
 func TestAMachineThatRebootsBelowAnOrdinaryBoxLearnsTheDate(t *testing.T) {
 	simulate(t, oneOrdinarySite, func(n *network) {

@@ -10,13 +10,12 @@
 The first must honour a link with half an hour left, and the second must refuse it. A clock that is behind the box's last date is known to be wrong, and gets 503. [Other sources of the date](../date-through-a-restart.md) were weighed.
 A certificate that was revoked meanwhile is the same: nothing that reaches the box shows it.
 
-**To try.** [An independent check](../refuting-the-limits.md) found that most cases are not that one:
+**Narrowed** by [an independent check](../refuting-the-limits.md). A rebooted box asks its ordinary site-mates too, and gives 503 to a link that has expired by the latest of their dates.
+That date is neither stored nor passed on. A liar prolongs nothing, and only spoils reads in its own site, as it always could.
 
-- A rebooted box takes, from any box that it polls, a date that has been carried by that box's uptime. It uses it only to refuse: a link that has expired by that date gets 503.
-  A liar then prolongs nothing, and can only spoil reads at rebooted boxes that reach no trusted one. The date must not be stored or passed on.
-- A machine with no hardware clock, or a dead one, knows that its clock stood still. Compare `/sys/class/rtc/rtc0/since_epoch` with the last date, and ask `adjtimex` whether the clock has
-  been set since. If neither vouches for it, give 503. Virtual machines and containers may show neither, so try those first.
+**To try.** A machine with no hardware clock, or a dead one, can know that its clock stood still. Compare `/sys/class/rtc/rtc0/since_epoch` with the last date, and ask `adjtimex` whether the clock has
+been set since. If neither vouches for it, give 503. Virtual machines and containers may show neither, so try those first.
 
-**Test.** `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` in `internal/ledger` is expected to fail.
+**Test.** `TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate` passes. `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` in `internal/ledger` is expected to fail.
 
-**Cost.** None.
+**Cost.** For its first minute, a box that has no date polls one more site-mate in each round.

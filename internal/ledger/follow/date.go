@@ -7,7 +7,11 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A box whose machine has booted behind a cut can't have the date from a leader. It takes a trusted box's, at first hand or signed.
+// A box whose machine has booted behind a cut can't have the date from a leader. It takes a trusted
+// box's, at first hand or signed. An ordinary site-mate may lie, so its date can only end links.
+
+// rumourTime ends the asking of ordinary site-mates, so a site that has all rebooted falls quiet.
+const rumourTime = time.Minute
 
 // A toldDate is a replica.Date that is current. The zero value is none.
 type toldDate struct {
@@ -22,7 +26,7 @@ func (f *Follower) lacksDate() bool {
 
 func (f *Follower) tellDate() toldDate {
 	d := f.date()
-	if !d.Current || !f.net.Self().Trusted {
+	if !d.Current {
 		return toldDate{}
 	}
 	return toldDate{UnixMs: d.Earliest.UnixMilli(), LagMs: d.Lag.Milliseconds() + 1}
@@ -30,8 +34,14 @@ func (f *Follower) tellDate() toldDate {
 
 // takeDate takes what a box has answered to a question that was put at some time.
 func (f *Follower) takeDate(from roster.Member, told toldDate, asked time.Time) {
-	if from.Trusted && told.UnixMs != 0 {
+	if told.UnixMs == 0 {
+		return
+	}
+	if from.Trusted {
 		f.borrowDate(told, asked)
+	} else if from.Site == f.net.Self().Site {
+		lag := time.Duration(told.LagMs) * time.Millisecond
+		f.replica.HearRumouredDate(time.UnixMilli(told.UnixMs).Add(lag + time.Since(asked)))
 	}
 }
 
@@ -39,14 +49,22 @@ func (f *Follower) borrowDate(told toldDate, asked time.Time) {
 	f.replica.BorrowDate(told.UnixMs, time.Duration(told.LagMs)*time.Millisecond, asked)
 }
 
-// anyTrustedMate picks a trusted box of this site that is no suspect, if there is one.
-func (p *prober) anyTrustedMate() roster.Box {
+// mateToAskForDate picks a box of this site that is no suspect, if there is one. It prefers a
+// trusted one, and picks an ordinary one only within rumourTime of this box's start.
+func (p *prober) mateToAskForDate() (ordinary roster.Box) {
 	self := p.net.Self()
 	mates := p.replica.Catalog.Roster().In(self.Site)
 	for _, i := range rand.Perm(len(mates)) {
-		if m := mates[i]; m.Trusted && m.Box != self.Box && !p.isSuspect(m.Box) {
+		m := mates[i]
+		if m.Box == self.Box || p.isSuspect(m.Box) {
+			continue
+		}
+		if m.Trusted {
 			return m.Box
 		}
+		if p.replica.Lease.Awake() < rumourTime {
+			ordinary = m.Box
+		}
 	}
-	return ""
+	return ordinary
 }

@@ -66,7 +66,7 @@ func (f *Follower) askUpForDate(ctx context.Context, q dateQuestion) (signedDate
 }
 
 func (f *Follower) answerDate(ctx context.Context, _ roster.Member, q dateQuestion) (signedDate, error) {
-	if told := f.tellDate(); told != (toldDate{}) {
+	if told := f.tellDate(); told != (toldDate{}) && f.net.Self().Trusted {
 		seal, err := f.replica.Signer.Sign(f.dateStatement(q, told))
 		return signedDate{Date: told, Seal: seal}, err
 	}

@@ -20,6 +20,9 @@ type Date struct {
 	// Current is set once the box has been fresh since its start, or has borrowed a date. Earliest is then behind them by Lag at most.
 	Current bool
 	Lag     time.Duration
+	// Rumoured is the latest that an ordinary site-mate has said that it may be, while the date is
+	// not current. That may be a lie, so it must only ever refuse.
+	Rumoured time.Time
 }
 
 // An anchor is a date from the ledger, and the moment at which this box had it. The date was read before then, by up to lag.
@@ -40,6 +43,7 @@ type clock struct {
 	mu sync.Mutex
 	// latest is the catalogue's date, which may be from long ago. current is the latest that was known to be recent.
 	latest, current anchor
+	rumoured        anchor
 }
 
 // hearDate takes the catalogue's date. If that is new, it was committed after the replica was last complete, which may be never.
@@ -72,6 +76,24 @@ func (r *Replica) BorrowDate(unixMs int64, lag time.Duration, asked time.Time) {
 	}
 }
 
+// HearRumouredDate notes an ordinary site-mate's date. Only the latest is kept, so a liar can't undo
+// an honest box's.
+func (r *Replica) HearRumouredDate(date time.Time) {
+	suspended := r.Lease.Suspensions.Total()
+	r.clock.mu.Lock()
+	defer r.clock.mu.Unlock()
+	if date.After(r.clock.rumourLocked(suspended)) {
+		r.clock.rumoured = anchor{unixMs: date.UnixMilli(), at: time.Now(), suspended: suspended}
+	}
+}
+
+func (c *clock) rumourLocked(suspended time.Duration) time.Time {
+	if c.rumoured.at.IsZero() {
+		return time.Time{}
+	}
+	return c.rumoured.carriedOn(suspended)
+}
+
 // Date is the ledger's, carried on by the time that has passed at this box.
 func (r *Replica) Date() Date {
 	// The lease is read first, so the summary has at least what the lease confirmed.
@@ -84,7 +106,7 @@ func (r *Replica) Date() Date {
 	}
 	suspended := r.Lease.Suspensions.Total()
 	if r.clock.current.at.IsZero() {
-		return Date{Earliest: r.clock.latest.carriedOn(suspended)}
+		return Date{Earliest: r.clock.latest.carriedOn(suspended), Rumoured: r.clock.rumourLocked(suspended)}
 	}
 	return Date{Earliest: r.clock.current.carriedOn(suspended), Current: true, Lag: r.clock.current.lag}
 }
