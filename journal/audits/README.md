@@ -19,3 +19,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [outside-check-venues](outside-check-venues.md): its runs with half of the sites behind NAT, and with lines of writes
 - [services-that-remember](services-that-remember.md): five bugs, and a check that transactions are serialisable under faults
 - [changed-tests-restored](changed-tests-restored.md): which of the tests that format 5 had weakened are restored
+- [changed-tests-format-6](changed-tests-format-6.md): whether the tests and the lab that changed with format 6 are as strict
