@@ -50,3 +50,46 @@ may have been the last, and asks those boxes: six at most. Among 64 boxes or few
 
 Two tests of repair failed once their stand-in for the ledger stopped telling everybody. A demand copy's auditor saw one holder and no stand-ins, and made a rescue that was not needed.
 And a stolen holder could have four later choices make copies, where one was needed: I had let the recruiter say which copies there were. Both now ask the holders.
+
+## Figures
+
+All are single runs on a crowded machine, against `3984dbec`. The new builds also had the stewards, and that of 250 boxes the mesh's budget, so no change's gain stands alone.
+
+`go run ./lab/scale -scenario leaderless -boxes N`, with ten publishes a second. Each cell is what an ordinary box sends in a second, before and after.
+
+| | 250, a leader | 250, none | 1,000, a leader | 1,000, none |
+| --- | --: | --: | --: | --: |
+| messages | 27.4, 25.3 | 22.2, 14.5 | 35.2, 32.4 | 27.5, 20.4 |
+| of those, the ledger's and the board's | 12.2, 9.9 | 8.7, 1.6 | 17.4, 14.7 | 8.7, 1.8 |
+| dials | 0.06, 0.06 | 1.71, 0.69 | 0.05, 0.05 | 0.53, 0.32 |
+| KB, at a box with no readers | 31.7, 32.3 | 25.3, 20.0 | 41.2, 40.5 | 32.0, 30.1 |
+| a voter's messages | 240, 94 | | 278, 116 | |
+
+- In the 10 s after the voters came back, each of them sent 399 messages a second among 1,000 boxes, and now 181.
+- **Dials are still higher with no leader.** They fall as the network grows, so they are probably the redials of the five dead boxes, which was not shown.
+- **The ledger is still over its share of 4 to 8.** At 50 publishes a second it was 9.1 among 250. The run of 1,000 came before stewards' children took full batches, which saved 1.3 among 250.
+- Among 1,000 the third copies waited out the 60 s, and were whole within 5 s of the voters' return.
+
+The ledger's own tests, in simulated time:
+
+| | before | after |
+| --- | --: | --: |
+| A lone 404 among 120 boxes, median and longest, ms | 62, 82 | 62, 82 |
+| The voters' polls a second in a flood of them | 1,069 | 472 |
+| Polls of 90 boxes in 10 s: with a leader, just after its loss, and later | 2,045, 5,582, 1,998 | 2,083, 1,939, 1,124 |
+| Polls in 30 s on links of 3 s, against 358 when calm | 1,621 | 360 |
+
+On real processes:
+
+| | before | after |
+| --- | --: | --: |
+| 3,500 missing names a second at 35 boxes: median and p99, ms | 490, 1,172 | 248, 783 |
+| 24 boxes whose links take 1 s for 30 s: reads that timed out | 55 | 0 |
+| Those that were marked stale | 2,681 | **4,241** |
+| With links of 4 s: reads that failed | 7,606 | 15 |
+
+At 1 s the first new build was worse, with 814 timeouts. A poll that timed out had shut the window of entries, which opened only for an answer within 500 ms. So a box
+took 2 KB a round trip, and fell behind for good. The old build had the same flaw, and hid it by asking more boxes. The window now leaves the link's delay out.
+At 4 s the new run lost its leader twice and the old did not, and the old ran on a far busier machine, so that row shows little.
+
+A 404 below a paused parent took up to 1.8 s, since each round waited for its hedge, and so did the backup's. Rounds now go straight to a backup that has answered, until the parent is heard from.

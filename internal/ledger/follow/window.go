@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 type window struct {
 	mu       sync.Mutex
 	halvings int
+	// quickest is the least that a full answer has taken since the window was narrowed, or zero.
+	quickest time.Duration
 }
 
 func (w *window) bytes() int {
@@ -28,6 +31,7 @@ func (w *window) bytes() int {
 func (w *window) narrow() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.quickest = 0
 	for range 2 {
 		if maxAnswerBytes>>w.halvings > minAnswerBytes {
 			w.halvings++
@@ -35,11 +39,15 @@ func (w *window) narrow() {
 	}
 }
 
-// noteFull takes the time that a full answer took. The window opens while one twice as large would still come within answerTime.
+// noteFull takes the time that a full answer took. The window opens while one twice as large would
+// still come in time. What even the quickest took is the link's delay, which no size changes: a window
+// that counted it would stay shut on a link that is only late, and the box would never catch up.
 func (w *window) noteFull(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if took < answerTime/2 && w.halvings > 0 {
+	delay := min(w.quickest, took)
+	w.quickest = cmp.Or(delay, took)
+	if took-delay < answerTime/2 && took < bulkTime/2 && w.halvings > 0 {
 		w.halvings--
 	}
 }
