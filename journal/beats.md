@@ -93,3 +93,7 @@ took 2 KB a round trip, and fell behind for good. The old build had the same fla
 At 4 s the new run lost its leader twice and the old did not, and the old ran on a far busier machine, so that row shows little.
 
 A 404 below a paused parent took up to 1.8 s, since each round waited for its hedge, and so did the backup's. Rounds now go straight to a backup that has answered, until the parent is heard from.
+
+Among 1,000 simulated boxes with a fifth starved, one box heard nothing for 22 s. It asked only its parent and its backups, which were site-mates, and trusted the parent to look further.
+That run was not repeated, but a test with a site's first three boxes starved showed the same. A box whose parent is late now glances at site-mates and near sites too, at the same rate.
+In that run 159 of the 636 dials that involved a voter were lost boxes' searches, which ask the voters last, but still ask them.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -103,5 +105,35 @@ func TestStatementsThatAnswerNoneOfABoxsChallengesKeepItFreshForNineSecondsAtMos
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
+	})
+}
+
+// A starved box is alive, and answers late. It brings no beat, and looks for none.
+func TestNewsGoesRoundASitesFirstBoxesWhenAllOfThoseAreStarved(t *testing.T) {
+	simulate(t, shape{sites: 6, boxes: 6, trusted: onlyVotersTrusted}, func(n *network) {
+		const lateBy = 2200 * time.Millisecond
+		time.Sleep(settled)
+		starved := []roster.Box{"s5-0", "s5-1", "s5-2"}
+		defer time.Sleep(lateBy)
+		defer n.SetFilter(nil)
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			if slices.Contains(starved, to) {
+				time.Sleep(lateBy)
+			}
+			return !slices.Contains(starved, from) || m.Kind == peer.KindPing
+		})
+		healthy := without(n.all, starved...)
+		ctx, stop := context.WithCancel(n.Context())
+		defer stop()
+		go func() {
+			for sleep.For(ctx, time.Second) {
+				for _, box := range without(n.inSite(starved[0]), starved...) {
+					n.at(starved[0]).net.Send(box, peer.Message{Kind: peer.KindPing})
+				}
+			}
+		}()
+		leader := n.status().Leader
+		n.publish(leader, "maps/a") // which the polls that are waiting may bring
+		n.Logf("known after %v", n.seen(9*time.Second, n.publish(leader, "maps/a"), healthy))
 	})
 }

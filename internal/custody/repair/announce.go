@@ -15,7 +15,8 @@ import (
 const (
 	// announceTick is how often the announcement is brought up to date, while any copy here is unnamed.
 	announceTick = time.Second
-	// recordingTime is how long an unnamed copy has to be named or let go, before the holders are told of it.
+	// recordingTime is how long an unnamed copy has to be named or let go, before the holders are
+	// told of it.
 	recordingTime = 2 * time.Second
 	// unnamedTime is allowed for a list of unnamed copies: a dial and a round trip.
 	unnamedTime = time.Second
@@ -42,9 +43,11 @@ func (rp *Repairer) forgetStray(h *holding) {
 	}
 }
 
-// announceUnnamed tells the holders of the copies here that the ledger doesn't name. While there are none it sleeps.
+// announceUnnamed tells the holders of the copies here that the ledger doesn't name. While there
+// are none it sleeps.
 //
-// It does so however well the holders seem, since their copies can all be lost in a moment, and they must then point to this one at once.
+// It does so however well the holders seem, since their copies can all be lost in a moment, and
+// they must then point to this one at once.
 func (rp *Repairer) announceUnnamed(ctx context.Context) {
 	for ctx.Err() == nil {
 		copysets, anyUnnamed := rp.toAnnounce()
@@ -74,8 +77,8 @@ func (rp *Repairer) toAnnounce() (copysets []object.CopysetID, anyUnnamed bool) 
 	return copysets, anyUnnamed
 }
 
-// askForUnnamed has the ledger list, for a while, the unnamed copies of a copyset that some boxes know
-// of. Only holders are told of them unasked.
+// askForUnnamed has the ledger list, for a while, the unnamed copies of a copyset that some boxes
+// know of. Only holders are told of them unasked.
 func (rp *Repairer) askForUnnamed(ctx context.Context, id object.CopysetID, boxes []roster.Box) {
 	var asks sync.WaitGroup
 	defer asks.Wait()

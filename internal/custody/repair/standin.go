@@ -239,8 +239,8 @@ func (rp *Repairer) standsInFor(id object.CopysetID) bool {
 	return isNeeded
 }
 
-// learnOfOtherStandIns asks a copyset's holders and recruiters which unnamed copies there are, until
-// this box has its own. It may have to fetch from those, or be one too many.
+// learnOfOtherStandIns asks a copyset's holders and recruiters which unnamed copies there are,
+// until this box has its own. It may have to fetch from those, or be one too many.
 func (rp *Repairer) learnOfOtherStandIns(ctx context.Context, h *holding, set object.Copyset) {
 	rp.mu.Lock()
 	isDone := !h.strayedSince.IsZero() && h.lacks == 0

@@ -23,8 +23,8 @@ type beats struct {
 	position object.Version
 }
 
-// latest gives the last beat that is proven here, and the least position known to cover it. The boxes
-// below get that position with the beat, so its proof need bring them no entries.
+// latest gives the last beat that is proven here, and the least position known to cover it. The
+// boxes below get that position with the beat, so its proof need bring them no entries.
 func (b *beats) latest(r *replica.Replica) (time.Time, object.Version) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

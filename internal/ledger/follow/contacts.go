@@ -77,7 +77,8 @@ func (f *Follower) snapshotSources() []roster.Box {
 	return slices.Concat(parents, mates, others)
 }
 
-// spareSnapshotSources lists the roots and the seeds, in no order, so that the boxes which turn to them are spread.
+// spareSnapshotSources lists the roots and the seeds, in no order, so that the boxes which turn to
+// them are spread.
 func (f *Follower) spareSnapshotSources() []roster.Box {
 	spares := slices.Clone(f.topology().roots())
 	for _, seed := range f.seeds {

@@ -23,7 +23,8 @@ const (
 type round struct {
 	challenges []proof.Challenge
 	askers     map[roster.Box]int
-	// renew is set if anyone needs a confirmation that is newer than the round, and not only proof of the last.
+	// renew is set if anyone needs a confirmation that is newer than the round, and not only proof
+	// of the last.
 	renew bool
 	// opened is when the first asker joined.
 	opened time.Time

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// leastRoundGap is the least time between the rounds that one box sends. All who wait meanwhile, its
-	// own readers and its children, share the next. So the leader makes at most 20 beats a second.
+	// leastRoundGap is the least time between the rounds that one box sends. All who wait
+	// meanwhile, its own readers and its children, share the next. So the leader makes at most 20
+	// beats a second.
 	leastRoundGap = 50 * time.Millisecond
 	// longestRoundGap leaves a 404 time for two hops that are both as slow.
 	longestRoundGap = 500 * time.Millisecond
@@ -20,8 +21,9 @@ const (
 	// askerLife is how long a box counts as one of those.
 	askerLife = 2 * longestRoundGap
 
-	// Each time that a box's work is seen to run lateLag late, it doubles its gaps. They halve again in
-	// slowdownHalfLife, which is long, since its children's rest is what ends its lateness.
+	// Each time that a box's work is seen to run lateLag late, it doubles its gaps. They halve
+	// again in slowdownHalfLife, which is long, since its children's rest is what ends its
+	// lateness.
 	lateLag          = 25 * time.Millisecond
 	slowdownHalfLife = 15 * time.Second
 	maxSlowdown      = 2 * float64(longestRoundGap/leastRoundGap)
@@ -30,7 +32,8 @@ const (
 )
 
 // A roundPace sets the rate at which a box is challenged, and at which it passes challenges on. The
-// rate depends neither on the number of boxes below it nor on their readers, and falls while it is late.
+// rate depends neither on the number of boxes below it nor on their readers, and falls while it is
+// late.
 type roundPace struct {
 	// lag, if set, is how long work that is ready has lately waited to run.
 	lag func() time.Duration

@@ -8,8 +8,8 @@ import (
 	"harborline.example/tidewater/internal/ledger/replica"
 )
 
-// signStatement states what a trusted box knows for certain, in answer to a challenge that arrived at
-// some time. It gives none if it knows nothing.
+// signStatement states what a trusted box knows for certain, in answer to a challenge that arrived
+// at some time. It gives none if it knows nothing.
 func signStatement(r *replica.Replica, b *beats, challenge proof.Challenge, arrived time.Time) proof.Proof {
 	proven, position := b.latest(r)
 	if proven.IsZero() {

@@ -10,13 +10,15 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// With these, 4,000 boxes in 500 sites are at most three hops between sites from the roots, and two more inside their own.
+// With these, 4,000 boxes in 500 sites are at most three hops between sites from the roots, and two
+// more inside their own.
 const (
 	siteFanout = 12 // boxes that follow one site-mate
 	treeFanout = 12 // sites that follow one other site, on average
 	innerSites = 40 // sites that follow the roots directly
 	deputies   = 3  // a site's first boxes, which each stand in for the ones before
-	// parentSites is how many of the nearest sites an outer one may follow, so that the loss of one sends nobody to the roots.
+	// parentSites is how many of the nearest sites an outer one may follow, so that the loss of one
+	// sends nobody to the roots.
 	parentSites = 3
 	// rttStep is the least difference between round trips that makes one site nearer. Less is noise.
 	rttStep = 2 * time.Millisecond
@@ -70,8 +72,8 @@ func (t Topology) roots() []roster.Box {
 	return t.VoterSet.Voters()
 }
 
-// spared lists the voters that this box asks only as a last resort. Those are all that are no roots,
-// unless it is a voter or a steward itself.
+// spared lists the voters that this box asks only as a last resort. Those are all that are no
+// roots, unless it is a voter or a steward itself.
 func (t Topology) spared() []roster.Box {
 	roots := t.roots()
 	voters := t.VoterSet.Voters()
@@ -118,8 +120,8 @@ func (t Topology) siteMates() []roster.Box {
 	return append([]roster.Box{rank[(place-1)/siteFanout]}, rank[:min(place, deputies)]...)
 }
 
-// tiered lists the sites that have no root, and some box that is no voter, top tier first. They go by
-// their names' hashes, since sites with like names are often neighbours, and each tier should be
+// tiered lists the sites that have no root, and some box that is no voter, top tier first. They go
+// by their names' hashes, since sites with like names are often neighbours, and each tier should be
 // spread over the whole network.
 func (t Topology) tiered() []roster.Site {
 	sites := slices.Clone(t.Roster.Sites())
@@ -181,8 +183,8 @@ func (t Topology) nearestFirst(boxes []roster.Box) []roster.Box {
 	return slices.SortedStableFunc(slices.Values(boxes), func(a, b roster.Box) int { return cmp.Compare(distance(a), distance(b)) })
 }
 
-// assignedRoots is one root to follow, and the next as a backup parent. The nearest might be nearest
-// to every inner site.
+// assignedRoots is one root to follow, and the next as a backup parent. The nearest might be
+// nearest to every inner site.
 func assignedRoots(roots []roster.Box, place int) []roster.Box {
 	if len(roots) == 0 {
 		return nil
@@ -190,8 +192,8 @@ func assignedRoots(roots []roster.Box, place int) []roster.Box {
 	return []roster.Box{roots[place%len(roots)], roots[(place+1)%len(roots)]}
 }
 
-// rank orders a site's boxes: roots, who hear first; then trusted boxes, who won't withhold; then the
-// rest. It leaves out voters that are no roots, whom nobody should follow.
+// rank orders a site's boxes: roots, who hear first; then trusted boxes, who won't withhold; then
+// the rest. It leaves out voters that are no roots, whom nobody should follow.
 func (t Topology) rank(site roster.Site) []roster.Box {
 	roots := t.roots()
 	voters := t.VoterSet.Voters()
@@ -217,10 +219,10 @@ func (t Topology) distance(site roster.Site) time.Duration {
 	return time.Hour // unmeasured sites come last
 }
 
-// LastResorts lists whom a box asks when the tree has failed it: the trusted boxes, and its seeds. Every record
-// was taken by a trusted box, so one that has asked them all has whatever was published on its side of a cut.
-// Each box has its own order, in which every site has a turn before any has two, and voters that are
-// no roots come last.
+// LastResorts lists whom a box asks when the tree has failed it: the trusted boxes, and its seeds.
+// Every record was taken by a trusted box, so one that has asked them all has whatever was
+// published on its side of a cut. Each box has its own order, in which every site has a turn before
+// any has two, and voters that are no roots come last.
 func (t Topology) LastResorts() []roster.Box {
 	type candidate struct {
 		box  roster.Box

@@ -39,8 +39,8 @@ func (p *prober) visit(ctx context.Context, box roster.Box, asked func()) {
 	}
 }
 
-// prove challenges a box that has a beat which this one needs. Each has one challenge at a time, and
-// none waits for another's answer, which a liar would take its time over.
+// prove challenges a box that has a beat which this one needs. Each has one challenge at a time,
+// and none waits for another's answer, which a liar would take its time over.
 func (p *prober) prove(ctx context.Context, box roster.Box) {
 	_, isUnderWay := p.challenged.LoadOrStore(box, true)
 	if isUnderWay {

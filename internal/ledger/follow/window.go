@@ -40,8 +40,9 @@ func (w *window) narrow() {
 }
 
 // noteFull takes the time that a full answer took. The window opens while one twice as large would
-// still come in time. What even the quickest took is the link's delay, which no size changes: a window
-// that counted it would stay shut on a link that is only late, and the box would never catch up.
+// still come in time. What even the quickest took is the link's delay, which no size changes: a
+// window that counted it would stay shut on a link that is only late, and the box would never catch
+// up.
 func (w *window) noteFull(took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -20,8 +20,8 @@ const (
 	// forgotten after announcementLife.
 	repeatEvery      = 10 * time.Second
 	announcementLife = 3*repeatEvery + repeatEvery/2
-	// lingerTime is how long a copy is still pointed to after it has been withdrawn. Its name in the
-	// ledger comes by another way, and may be later.
+	// lingerTime is how long a copy is still pointed to after it has been withdrawn. Its name in
+	// the ledger comes by another way, and may be later.
 	lingerTime = 4 * time.Second
 	// maxAnnounced bounds one announcement. Two boxes share some dozens of copysets at most.
 	maxAnnounced = 1024

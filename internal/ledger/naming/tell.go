@@ -63,8 +63,8 @@ func (c *Copies) byHolder() map[roster.Box][]object.CopysetID {
 	return wanted
 }
 
-// tellAll tells each holder whose list has changed or is due again, and notes that in told. A suspect
-// is told when it is back. An announcement that is lost is repeated in its turn.
+// tellAll tells each holder whose list has changed or is due again, and notes that in told. A
+// suspect is told when it is back. An announcement that is lost is repeated in its turn.
 func (c *Copies) tellAll(wanted map[roster.Box][]object.CopysetID, told map[roster.Box]telling) {
 	var due []roster.Box
 	for box, last := range told {

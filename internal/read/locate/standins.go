@@ -10,8 +10,9 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// With no leader, holders repair their copysets onto stand-ins that the ledger doesn't name. A holder
-// points to those. Once every holder is silent too, a reader works them out by the holders' own rule.
+// With no leader, holders repair their copysets onto stand-ins that the ledger doesn't name. A
+// holder points to those. Once every holder is silent too, a reader works them out by the holders'
+// own rule.
 
 const (
 	// fillLife is how long the boxes' fill is gone by. It stands still while there is no leader.
