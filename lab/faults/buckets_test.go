@@ -200,6 +200,7 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
+	w.Header().Set("Cache-Control", "max-age=3600") // or a second fetch would be right after 10 s
 	w.Header().Set("Content-Length", strconv.Itoa(len(file.bytes)))
 	if breaks {
 		file.bytes = file.bytes[:len(file.bytes)/2]
