@@ -69,6 +69,10 @@ type Record struct {
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }
 
+// ModuleTags are the Tags of a .wasm that a service has written. A caller may have chosen its
+// bytes, so it is never run, even once its prefix is no longer writable.
+const ModuleTags = "written-by=service"
+
 // TagsPrefix begins every TagsKey.
 const TagsPrefix = "tags/"
 

@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/service/hosting"
 	"harborline.example/tidewater/internal/service/sandbox"
-	"harborline.example/tidewater/internal/service/transact"
 )
 
 const (
@@ -332,7 +331,7 @@ func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Prog
 	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
 		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
 	}
-	if record.Tags == transact.ModuleTags {
+	if record.Tags == object.ModuleTags {
 		return nil, sandbox.NoService("it was written by a service")
 	}
 	if record.Origin != nil { // where any visitor may have put it

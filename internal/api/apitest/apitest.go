@@ -133,6 +133,7 @@ func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 	}
 	rec := object.Record{Name: u.Name, Size: int64(len(data)), Root: object.Sum(data), MD5: md5.Sum(data), ContentType: u.ContentType, Meta: u.Meta}
 	rec.Tags = u.Tags
+	rec.Origin = u.Origin
 	rec.Multipart = u.Multipart
 	rec.BeganUnixMs = u.BeganUnixMs
 	if u.Parts > 0 {

@@ -94,7 +94,9 @@ func reasonOf(err error) object.Reason {
 }
 
 // coveredBy gives the version or marker that erasing an original and its repeats uncovers. That
-// is zero if the name's newest is not among them, or nothing else is left.
+// is zero if the name's newest is not among them, or nothing else is left. It is zero for what an
+// origin gave, too: a repeat would be a publisher's, and so outlast the origin's changes and
+// withdrawals, and be run if it is a .wasm.
 func (c *call) coveredBy(newest *object.Record, original object.Version) (object.Record, error) {
 	rec := *newest
 	if c.originalOf(&rec) != original {
@@ -102,6 +104,9 @@ func (c *call) coveredBy(newest *object.Record, original object.Version) (object
 	}
 	for range maxVersionsSearched {
 		rec, _ = c.Catalog.Before(rec.Name, rec.Version)
+		if rec.Origin != nil {
+			return object.Record{}, nil
+		}
 		if c.originalOf(&rec) != original {
 			return rec, nil
 		}
@@ -132,6 +137,10 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 		}
 		return nil
 	})
+	tags := c.tagsOf(rec)
+	if rec.Tags == object.ModuleTags { // under its later tags, the repeat could be run
+		tags = rec.Tags
+	}
 	_, err = c.Publisher.Publish(ctx, api.Upload{
 		Name:        rec.Name,
 		Size:        rec.Size,
@@ -141,7 +150,7 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 		Meta:        rec.Meta,
 		Parts:       rec.Parts,
 		PartsMD5:    rec.MD5,
-		Tags:        c.tagsOf(rec),
+		Tags:        tags,
 		Multipart:   repeatPrefix + reply.Decimal(c.originalOf(rec)),
 		Copied:      &object.Source{},
 		Permit:      func() error { return c.permitIn(turn) },

@@ -8,6 +8,9 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/object"
 )
 
 func (r rig) erase(key string, version *string) {
@@ -158,4 +161,24 @@ func TestUndosByIDsThatWereListedBeforehandGoBackThroughMarkers(t *testing.T) {
 		}
 	}
 	r.reads(r.getting("menu"), "soup")
+}
+
+func TestAnUndoMakesNoPublishersObjectOfWhatAnOriginGave(t *testing.T) {
+	r := newRig(t)
+	fetch := api.Upload{Name: "clips/menu", Body: strings.NewReader("soup"), Origin: &object.Origin{}}
+	must(r.box.Publish(r.ctx, fetch))
+	r.erase("menu", r.put("menu", "a mistake").VersionId)
+	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting("menu")))
+}
+
+func TestAnUndoKeepsTheMarkOfAModuleThatAServiceWrote(t *testing.T) {
+	r := newRig(t)
+	write := api.Upload{Name: "clips/a.wasm", Body: strings.NewReader("code"), Tags: object.ModuleTags}
+	must(r.box.Publish(r.ctx, write))
+	must(r.DeleteObjectTagging(r.ctx, &sdk.DeleteObjectTaggingInput{Bucket: r.bucket, Key: new("a.wasm")}))
+	r.erase("a.wasm", r.put("a.wasm", "a mistake").VersionId)
+	r.reads(r.getting("a.wasm"), "code")
+	if newest, _ := r.box.Newest(write.Name); newest.Tags != object.ModuleTags {
+		t.Errorf("its record's tags are %q, so it could be run", newest.Tags)
+	}
 }

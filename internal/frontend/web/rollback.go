@@ -66,8 +66,7 @@ func (fe *Frontend) tryRollback(ctx context.Context, r *http.Request, grant acce
 	if err != nil {
 		return done, err
 	}
-	_, err = rules.Parse(release.Rules.RuleFiles, nil)
-	if err != nil { // an earlier build took it
+	if err := rules.CheckReleased(release.Rules.RuleFiles); err != nil { // an earlier build took it
 		return done, object.Refuse(object.ConditionFailed, "the earlier release has a rule that is now refused, so nothing changed: %v", err)
 	}
 	if r.URL.Query().Get("restore-removed") != "true" {

@@ -28,8 +28,6 @@ const (
 	stagedAtOnce = 64
 	// appendedNameBytes is what appendedKey adds to a folder.
 	appendedNameBytes = 30
-	// ModuleTags marks a .wasm that a service has written. A caller may have chosen its bytes, so it is never run, even once its prefix is no longer writable.
-	ModuleTags = "written-by=service"
 )
 
 // A file is one of a group's. Its version is set once it has been staged.
@@ -154,7 +152,7 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 			upload.ContentType = f.headers.contentType
 			upload.Meta = f.headers.meta
 			if strings.HasSuffix(f.key, ".wasm") {
-				upload.Tags = ModuleTags
+				upload.Tags = object.ModuleTags
 			}
 			record, err := b.Publisher.Publish(ctx, upload)
 			f.version = record.Version

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"strings"
@@ -26,7 +27,7 @@ func checkPasted(files object.RuleFiles) error {
 	}
 	for l := range linesOf(object.RedirectsFile, files.Redirects) {
 		for field := range strings.FieldsSeq(withoutComment(l.text)) {
-			if err := checkPastedPath(field); err != nil {
+			if err := cmp.Or(checkPastedPath(field), checkPastedHost(field)); err != nil {
 				return l.refuse(err)
 			}
 		}
@@ -50,6 +51,15 @@ func checkPastedPath(path string) error {
 		}
 	}
 	return nil
+}
+
+func checkPastedHost(field string) error {
+	u, err := url.Parse(field)
+	if err != nil || !isAbsolute(field) {
+		return nil // it is no URL, and parse has taken it
+	}
+	_, err = asciiHost(u)
+	return err
 }
 
 // checkPastedValue allows only ASCII in a header that is all keywords.

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestARuleWithAPastedCharacterFailsItsDeploy(t *testing.T) {
+func TestARuleWithAPastedCharacterFailsItsDeployButNoRollback(t *testing.T) {
 	const deny = "\n  X-Frame-Options: DENY\n"
 	for files, isTaken := range map[object.RuleFiles]bool{
 		{Headers: "/*\u200b" + deny}:                                   false,
@@ -18,6 +18,7 @@ func TestARuleWithAPastedCharacterFailsItsDeploy(t *testing.T) {
 		{Headers: "/*\n  Cache-Control: no\u2013store"}:                false,
 		{Headers: "/*\n  Content-Security-Policy: img-src \u2018self"}: false,
 		{Redirects: "/old\u00ad /new"}:                                 false,
+		{Redirects: "/old https://bü_cher.example/"}:                   false,
 		{Redirects: "/old /new\u200b 301"}:                             false,
 		{Headers: "\ufeff/menü/%E2%80%8C # \u200b" + deny}:             true,
 		{Headers: "/*\n  X-Cook: Zoë"}:                                 true,
@@ -25,6 +26,9 @@ func TestARuleWithAPastedCharacterFailsItsDeploy(t *testing.T) {
 	} {
 		if _, err := Parse(files, nil); (err == nil) != isTaken {
 			t.Errorf("%+q gives %v", files, err)
+		}
+		if err := CheckReleased(files); err != nil {
+			t.Errorf("a rollback to %+q gives %v", files, err)
 		}
 	}
 }

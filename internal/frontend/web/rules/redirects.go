@@ -206,10 +206,7 @@ func parseTarget(text string, from pattern) (redirect, error) {
 	if !withinSite {
 		_, afterScheme, _ := strings.Cut(text, "://")
 		to.rest = afterScheme[strings.IndexAny(afterScheme+"/", "/?#"):]
-		to.host, err = asciiHost(u)
-		if err != nil {
-			return redirect{}, fmt.Errorf("%.60q is no host name: %w", u.Host, err)
-		}
+		to.host, _ = asciiHost(u) // a new release's has been checked
 	}
 	for segment := range strings.SplitSeq(u.Path, "/") {
 		name := placeholderAt(segment)
@@ -221,13 +218,17 @@ func parseTarget(text string, from pattern) (redirect, error) {
 }
 
 // asciiHost gives a URL's scheme and authority, with a name in any script as DNS has it.
+// A name that DNS can't have is left as it is, with an error.
 func asciiHost(u *url.URL) (string, error) {
 	name := u.Hostname()
 	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
 		return u.Scheme + "://" + u.Host, nil
 	}
 	ascii, err := idna.Lookup.ToASCII(name)
-	return u.Scheme + "://" + strings.Replace(u.Host, name, ascii, 1), err
+	if err != nil {
+		return u.Scheme + "://" + u.Host, fmt.Errorf("%.60q is no host name: %w", u.Host, err)
+	}
+	return u.Scheme + "://" + strings.Replace(u.Host, name, ascii, 1), nil
 }
 
 func isAbsolute(text string) bool {

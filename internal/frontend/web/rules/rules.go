@@ -24,20 +24,36 @@ type Rules struct {
 	redirects table[redirect]
 }
 
-// Parse refuses bad rules as Malformed, with the file and the line. hosts are the site's own names, through which a loop may lead.
+// Parse refuses bad rules as Malformed, with the file and the line. hosts are the site's own names,
+// through which a loop may lead.
 func Parse(files object.RuleFiles, hosts []string) (*Rules, error) {
-	err := checkSize(files)
-	if err != nil {
-		return nil, err
-	}
-	r, err := parse(files)
+	r, err := parseWhole(files, hosts)
 	if err == nil {
-		err = cmp.Or(checkPasted(files), r.checkWrappedValues(), r.checkLoops(hosts))
+		err = checkPasted(files)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return r, nil
+}
+
+// CheckReleased refuses a release's rules if they would not do what they did when it was served.
+// A pasted character passes, since its rule is as idle as it was then.
+func CheckReleased(files object.RuleFiles) error {
+	_, err := parseWhole(files, nil)
+	return err
+}
+
+func parseWhole(files object.RuleFiles, hosts []string) (*Rules, error) {
+	err := checkSize(files)
+	if err != nil {
+		return nil, err
+	}
+	r, err := parse(files)
+	if err != nil {
+		return nil, err
+	}
+	return r, cmp.Or(r.checkWrappedValues(), r.checkLoops(hosts))
 }
 
 // Stored reads the rules of a release that has been made. It leaves out any line that an earlier build took and this
