@@ -12,12 +12,12 @@ import (
 )
 
 // listerOf reads a playlist, and gives a test of whether it may list a name. A playlist that it
-// doesn't understand may list any.
+// doesn't understand may list any, as may one that spells names with HLS's variables.
 func listerOf(playlist []byte) func(name string) bool {
 	var manifest dashElement
 	var series []dashSeries
 	switch {
-	case bytes.HasPrefix(playlist, []byte("#EXTM3U")):
+	case bytes.HasPrefix(playlist, []byte("#EXTM3U")) && !variableInPath.Match(playlist):
 		playlist = hints.ReplaceAll(playlist, nil)
 	case xml.Unmarshal(playlist, &manifest) == nil && manifest.Type == "dynamic":
 		series = manifest.series(dashTemplate{})
@@ -39,6 +39,8 @@ var (
 	// hints are the lines of an HLS playlist that name a segment which is yet to be finished.
 	hints   = regexp.MustCompile(`(?m)^#EXT-X-(PREFETCH|PRELOAD-HINT):.*$`)
 	escapes = regexp.MustCompile(`%[0-9A-Fa-f]{2}`)
+	// variableInPath leaves out a variable in a query, which is where a token goes.
+	variableInPath = regexp.MustCompile(`(?m)(^|URI=")[^?"#\n]*\{\$`)
 	// identifiers are those of a DASH template, such as $Number%05d$.
 	identifiers = regexp.MustCompile(`\$([A-Za-z]*)[^$]*\$`)
 )

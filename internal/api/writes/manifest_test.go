@@ -28,6 +28,9 @@ func TestWhichNamesAPlaylistMayList(t *testing.T) {
 		{playlist: "#EXTM3U\n#EXTINF:2,\nv/caf%C3%A9-1.ts?a=b\n#EXT-X-PREFETCH:2.ts\n", listed: "v/café-1.ts", unlisted: "2.ts 3.ts"},
 		{playlist: strings.Replace(liveDASH, "dynamic", "static", 1), listed: "clock-9.m4s"},
 		{playlist: "\x1f\x8b compressed", listed: "1.ts"},
+		{playlist: "#EXTM3U\n{$prefix}1.ts\n", listed: "s1.ts"},
+		{playlist: "#EXTM3U\n#EXT-X-MAP:URI=\"{$init}\"\n", listed: "init.mp4"},
+		{playlist: "#EXTM3U\n1.ts?{$token}\n", listed: "1.ts", unlisted: "2.ts"},
 		{playlist: "", listed: "1.ts"},
 	} {
 		lists := listerOf([]byte(c.playlist))
