@@ -20,3 +20,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [services-that-remember](services-that-remember.md): five bugs, and a check that transactions are serialisable under faults
 - [changed-tests-restored](changed-tests-restored.md): which of the tests that format 5 had weakened are restored
 - [changed-tests-format-6](changed-tests-format-6.md): whether the tests and the lab that changed with format 6 are as strict
+- [undo-origins-trash-and-floods](undo-origins-trash-and-floods.md): those mechanisms, and retries across deploys, on real boxes

@@ -51,6 +51,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
+| [undo-over-an-origins-file-leaves-404](undo-over-an-origins-file-leaves-404.md) | an undo succeeds, and the origin's file stays hidden | none |
+| [undone-file-outlasts-its-erasure-by-number](undone-file-outlasts-its-erasure-by-number.md) | after an S3 undo, `rm --version` erases one of a file's two numbers | none |
 | [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with every named holder gone, a reader finds only the stand-ins that it can work out | `TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
 
@@ -100,6 +102,8 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [origin-on-port-80-sends-readers-to-itself](origin-on-port-80-sends-readers-to-itself.md) | a redirect sent readers to the origin's own address |
 | [origin-uncached-redirect-is-502](origin-uncached-redirect-is-502.md) | a `no-store` or `private` redirect became 502 |
 | [origin-vary-star-is-missed-in-a-list](origin-vary-star-is-missed-in-a-list.md) | an answer that could not be reused was |
+| [pasted-character-bars-a-rollback](pasted-character-bars-a-rollback.md) | a release that 0.3.0 took could not be rolled back to |
+| [playlist-with-variables-passes-its-segment](playlist-with-variables-passes-its-segment.md) | a playlist named a segment that was still arriving |
 | [purge-of-a-url-path-purges-nothing](purge-of-a-url-path-purges-nothing.md) | a purge spelt as a URL succeeded and did nothing |
 | [publish-flood-never-ends](publish-flood-never-ends.md) | a flood of 15 s stopped a box's publishing for good |
 | [restore-in-doubt-leaves-a-lost-name-unmarked](restore-in-doubt-leaves-a-lost-name-unmarked.md) | after a recovery in doubt, popular files, 404s, fallbacks and listings were not marked stale |
@@ -110,6 +114,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [rollback-with-a-holder-away-misorders-lost-and-found](rollback-with-a-holder-away-misorders-lost-and-found.md) | a rollback came before the release that it undid |
 | [s3-copy-takes-a-plus-for-another-key](s3-copy-takes-a-plus-for-another-key.md) | a copy got another key's bytes |
 | [s3-range-is-refused-after-an-identical-upload](s3-range-is-refused-after-an-identical-upload.md) | a range got 412 for bytes that never changed |
+| [s3-undo-adopts-an-origins-file](s3-undo-adopts-an-origins-file.md) | an undo served for good what the origin had changed or withdrawn |
 | [s3-undo-leaves-no-object](s3-undo-leaves-no-object.md) | `mc undo` said "reverted", and the name was 404 |
 | [s3-unfinished-uploads-are-not-listed-by-folder](s3-unfinished-uploads-are-not-listed-by-folder.md) | `mc ls --incomplete` got 501 |
 | [site-location-is-not-escaped](site-location-is-not-escaped.md) | a `Location` had raw bytes |

@@ -1,0 +1,11 @@
+# undo-over-an-origins-file-leaves-404: an undo succeeds, and the origin's file stays hidden
+
+**Found by** [an independent check](../audits/undo-origins-trash-and-floods.md).
+
+**Showed.** A file was fetched, a publisher replaced it, and S3 deleted that version. The name was 404, also after a purge.
+
+**Cause.** Erasing a publisher's newest version leaves a publisher's deletion, which no purge ends. A repeat [would be worse](s3-undo-adopts-an-origins-file.md).
+
+**Open.** The erasure should leave the kind of deletion that has the name fetched again. That was not tried. Publish the file to get it back.
+
+**Test.** None yet.
