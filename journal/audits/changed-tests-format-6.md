@@ -1,6 +1,6 @@
 # Tests that changed with format 6
 
-An independent check read each removed or changed line of the tests below, from `9f0b9ec6` to `78646b93`, and asked whether it is as strict as before.
+An independent check read each removed or changed line of the tests below, from `9f0b9ec6` to `3612f1d6`, and asked whether it is as strict as before.
 It ran only what it changed. Unit tests outside the three commits named here were not read.
 
 ## The lab's client (`bd5c00ef`)
@@ -33,6 +33,7 @@ No line of `lab/faults/judge`, `lab/bench/check` or the code of `lab/promises` c
 | where | edit | verdict |
 | --- | --- | --- |
 | `lab/faults`, floods | A rider's read can be replaced. | As strict. The old tests send the same requests. |
+| `lab/faults`, origins | The origin sends `max-age=3600`. | As strict: that was the default, and no rule changed. The new, shorter default is not tried under faults. |
 | `lab/faults/thief` | It no longer copies the board's field, or withdraws others' announcements. It announces every copyset, and false ones. | Those messages are gone, and the new lie is still required to have been told. **A gap:** it forges no excerpt, no steward's merged silence, and no answer about unnamed copies. |
 | `lab/sim` | The filter that hides announcements names their new kind. | It missed the new question for them. **Now it has both,** and passes. |
 | `lab/scale` | A change of cores applies to queued work. Killing or starting a box twice is allowed. Two new scenarios keep publishes from voters. | As strict. The old scenarios change cores only before they are measured, and keep their publishers and limits. Roles are now judged too. |
