@@ -41,8 +41,10 @@ Four boxes on one core were offered five times their capacity for 16 or 20 s, by
 | the queue, and then the budget | 0.86, 0.74 | A third of the CPU accepted and closed connections whose clients had left. |
 | a line of 128, once a newcomer has given up at a refusing box | 0.66, 0.86 | The line had only moved: 3,400 requests waited to be taken up. |
 | and one newcomer for each eight answers | 0.82, 0.93; 1.34 on quieter cores | **It failed `TestRefusingDoesNotKeepABoxFromTheLedger` twice in three:** probes could not connect. |
+| **the same, but only once a second generation of newcomers has given up** | 1.20, 1.13 | That test's crowd comes once. It passed three times of three. |
 
 At twice its capacity the site gave 1.19 to 1.35 with every build. Goodput passes 1 because misses are refused first. It is prompt 2 to 6 s after the flood.
+The price is that in such a flood the kernel drops most newcomers, with no 503.
 
 Taking requests up newest first was not built. Among riders who ask again at once, those at the bottom would never be heard.
 

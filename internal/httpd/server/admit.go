@@ -37,7 +37,7 @@ func (s *Server) accept(newcomers chan<- pendingConn, waiting *queue) error {
 		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
 			time.Sleep(floodPause)
 		}
-		for len(newcomers) >= fullLine && s.rounds.isFull.Load() {
+		for s.rounds.hasNoRoom(len(newcomers)) {
 			time.Sleep(fullPause)
 		}
 		tcp, fence, err := s.listener.accept()

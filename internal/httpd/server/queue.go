@@ -28,8 +28,9 @@ type queue struct {
 	patient   chan pendingConn
 	// isFloodWrite may be nil.
 	isFloodWrite func(pendingConn, []byte) bool
-	// isOverdue may be nil.
+	// isOverdue and noteLeft may be nil.
 	isOverdue func(pendingConn) bool
+	noteLeft  func(accepted time.Time)
 	// patientsTurn is set when the last to be begun was from the other line.
 	patientsTurn bool
 	peeked       [peekBytes]byte
@@ -96,6 +97,9 @@ func (q *queue) setAside(n pendingConn) bool {
 	}
 	if time.Since(n.accepted) > staleTime && needsItsClient(first) && hasHungUp(n.tcp) {
 		n.slot.Close()
+		if q.noteLeft != nil {
+			q.noteLeft(n.accepted)
+		}
 		return true
 	}
 	if q.isOverdue != nil && q.isOverdue(n) && needsItsClient(first) && !saysItCanWait(first) {

@@ -26,6 +26,8 @@ const (
 	// The kernel's queue for a full port has fullBacklog places. Otherwise it has as many as the system allows.
 	fullBacklog  = 16 * leastBatch
 	usualBacklog = 1<<16 - 1
+	// outrunLine newcomers may wait at a port that is outrun, which is a few batches.
+	outrunLine = 8 * leastBatch
 )
 
 // rounds paces a port's newcomers. In one round, every connection that has something to say is heard once.
@@ -41,6 +43,10 @@ type rounds struct {
 	lateWrites      lateWrites
 	// refusedAt is the end of the last round in which most answers were refusals.
 	refusedAt time.Time
+	// isOutrun is set while the port is full of more newcomers than it can even refuse.
+	isOutrun atomic.Bool
+	// Newcomers were found to have given up from firstLeftAt to lastLeftAt, with no long gap.
+	firstLeftAt, lastLeftAt time.Time
 }
 
 func newRounds(s *Server) (*rounds, error) {
@@ -49,7 +55,10 @@ func newRounds(s *Server) (*rounds, error) {
 		return nil, fmt.Errorf("make a pipe to time the port's rounds: %w", err)
 	}
 	r := &rounds{Server: s, pipeIn: in, pipeOut: out}
-	r.relent = time.AfterFunc(fullTime, func() { r.setFull(false) })
+	r.relent = time.AfterFunc(fullTime, func() {
+		r.isOutrun.Store(false)
+		r.setFull(false)
+	})
 	return r, nil
 }
 
@@ -64,6 +73,9 @@ func (r *rounds) await(newcomers int) (batch int) {
 	began := time.Now()
 	servedBefore, refusedBefore := r.limiter.Answers()
 	r.passByte()
+	if r.isOutrun.Load() {
+		r.yieldToRiders(servedBefore+refusedBefore, newcomers)
+	}
 	served, refused := r.limiter.Answers()
 	served -= servedBefore
 	refused -= refusedBefore
@@ -79,10 +91,55 @@ func (r *rounds) await(newcomers int) (batch int) {
 		roomFor:    int(r.limiter.FreeBytes()) / r.newcomerBytes(),
 	})
 	if isFull {
-		r.setFull(true)
-		r.relent.Reset(fullTime)
+		r.stayFull()
+	}
+	if r.isOutrun.Load() {
+		return leastBatch
 	}
 	return batch
+}
+
+// yieldToRiders lets more rounds go by, until the older connections have had their share of
+// answers, or want no more. More newcomers would only make all of them wait until they leave.
+func (r *rounds) yieldToRiders(answersBefore uint64, newcomers int) {
+	for last := answersBefore; ; r.passByte() {
+		served, refused := r.limiter.Answers()
+		answers := served + refused
+		if answers == last || answers-answersBefore >= uint64(crowding*newcomers) {
+			return
+		}
+		last = answers
+	}
+}
+
+// noteLeft takes word that a newcomer gave up in line. Those of one burst may, and the rest then get
+// in. But if it came after the first had given up, at a box that is refusing reads too, the flood
+// is a lasting one, and closing those who have left would take a third of the box's time.
+func (r *rounds) noteLeft(accepted time.Time) {
+	now := time.Now()
+	if now.Sub(r.lastLeftAt) >= fullTime {
+		r.firstLeftAt = now
+	}
+	r.lastLeftAt = now
+	if accepted.After(r.firstLeftAt) && now.Sub(r.refusedAt) < refusingTime {
+		r.isOutrun.Store(true)
+		r.stayFull()
+	}
+}
+
+func (r *rounds) stayFull() {
+	r.setFull(true)
+	r.relent.Reset(fullTime)
+}
+
+// hasNoRoom reports whether a line of so many newcomers must take no more. A port that was outrun
+// stays so for as long as its short line keeps filling.
+func (r *rounds) hasNoRoom(line int) bool {
+	if r.isOutrun.Load() && line >= outrunLine {
+		r.stayFull()
+		return true
+	}
+	return line >= fullLine && r.isFull.Load()
 }
 
 func (r *rounds) passByte() {

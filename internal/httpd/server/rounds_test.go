@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
@@ -77,4 +78,47 @@ func TestAPortIsFullWhileItsRidersTakeAllItsTimeAndNoLonger(t *testing.T) {
 			t.Fatal("it is still full")
 		}
 	}
+}
+
+func TestARefusingPortKeepsItsLineShortOnceNewcomersKeepGivingUpInIt(t *testing.T) {
+	limits := connlimit.Limits{Connections: 10, Bytes: 1 << 30}
+	s, err := Listen("127.0.0.1:0", limits, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	synctest.Test(t, func(t *testing.T) {
+		r, err := newRounds(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.close()
+		leaveFor := func(length time.Duration) {
+			for began := time.Now(); time.Since(began) < length; time.Sleep(fullTime / 2) {
+				r.noteLeft(time.Now().Add(-2 * time.Second))
+			}
+		}
+		leaveFor(3 * time.Second)
+		if r.hasNoRoom(fullLine) {
+			t.Error("a flood at a box that refuses nothing shortened the line")
+		}
+		time.Sleep(fullTime)
+		r.refusedAt = time.Now()
+		leaveFor(2 * time.Second)
+		if r.hasNoRoom(fullLine) {
+			t.Error("one burst shortened the line")
+		}
+		leaveFor(time.Second)
+		r.hasNoRoom(outrunLine)
+		for range 5 {
+			time.Sleep(fullTime / 2)
+			if !r.hasNoRoom(outrunLine) || r.hasNoRoom(outrunLine-1) {
+				t.Fatal("the line was not kept short while it kept filling")
+			}
+		}
+		time.Sleep(2 * fullTime)
+		if r.hasNoRoom(fullLine) {
+			t.Error("the line stayed short after the flood")
+		}
+	})
 }

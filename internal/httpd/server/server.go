@@ -138,6 +138,7 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	waiting := newQueue(s.limiter, newcomers, silent, passing)
 	waiting.isFloodWrite = s.rounds.isFloodWrite
 	waiting.isOverdue = s.isOverdue
+	waiting.noteLeft = s.rounds.noteLeft
 	var admitting sync.WaitGroup
 	admitting.Go(func() {
 		s.admit(waiting, func(n pendingConn) { s.begin(n, port, multiplexer) })
