@@ -13,8 +13,14 @@ func (l *Ledger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Exc
 	return l.excerpts.Excerpt(topic, urgency)
 }
 
-// DeletedAt is the position of the last deletion of a name that an excerpt has shown, or zero.
-func (l *Ledger) DeletedAt(name object.Name) object.Version { return l.excerpts.DeletedAt(name) }
+// Shown is what any excerpts from beyond a position have said of a host name and a name.
+// It is cheap enough for every read.
+func (l *Ledger) Shown(host string, name object.Name, beyond object.Version) object.Shown {
+	return l.excerpts.Shown(host, name, beyond)
+}
+
+// IsUntold reports whether a trusted box is in reach, and its build keeps excerpts from this one.
+func (l *Ledger) IsUntold() bool { return l.excerpts.IsUntold() }
 
 // Terms are this box's own settings for a topic.
 func (l *Ledger) Terms(topic object.Topic) object.Terms { return l.catalog.Terms(topic) }

@@ -181,6 +181,16 @@ func (x *Excerpt) Files() (files []Version) {
 	return files
 }
 
+// Shown is what other requests' excerpts, which are newer than a read's view, say of that read.
+// It only ever refuses the read, so no answer mixes two positions.
+type Shown struct {
+	IsDeleted, IsPrivate bool
+	// Owner is the bucket that has the host name, or is empty. It is nil if none has said.
+	Owner *string
+	// Revoked is as in Terms.
+	Revoked []string
+}
+
 // A HistorySpan is some of the positions that one leader wrote, from its first. It says which
 // ledger they are of.
 type HistorySpan struct {
@@ -196,4 +206,5 @@ const (
 	AskNever   Urgency = iota // no box that could answer is in reach
 	AskIfLasts                // the box usually catches up sooner
 	AskNow                    // the read has waited for one excerpt already
+	AskFirst                  // other topics have crowded the read's out, and this is one of few
 )

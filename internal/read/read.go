@@ -50,8 +50,10 @@ type Catalog interface {
 	Advertised() object.Version
 	// Excerpt is the last that a trusted box has sent about a topic, or nil. It does not block.
 	Excerpt(object.Topic, object.Urgency) *object.Excerpt
-	// DeletedAt is the position of the last deletion of a name that any excerpt has shown, or zero.
-	DeletedAt(object.Name) object.Version
+	// Shown is what any excerpts from beyond a position have said of a host name and a name.
+	Shown(host string, name object.Name, beyond object.Version) object.Shown
+	// IsUntold reports whether a trusted box is in reach, and its build keeps excerpts from this one.
+	IsUntold() bool
 	// Terms and Bucket are the box's own settings.
 	Terms(object.Topic) object.Terms
 	Bucket(name string) object.Bucket

@@ -13,6 +13,9 @@ import (
 // Its door has resolved the request by a view already. If that is not the one to go by, the read
 // ends with an api.Outdated, and the door resolves it again. So no answer mixes two positions.
 
+// crowdedAfter is how long a read waits for its own excerpt before it asks for the settings alone.
+const crowdedAfter = 2 * time.Second
+
 // chooseView sets what the read's next step goes by, and adds what that shows to the evidence.
 func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.known = s.Catalog
@@ -28,11 +31,17 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 		return new(api.Outdated)
 	}
 	x := s.latestExcerpt(q, e.MayBeInReach(position))
-	e.LacksView = q.Excerpt != nil || s.wouldUndelete(q, position)
+	e.LacksView = q.Excerpt != nil || s.isOverruled(q, nil)
+	isLive := x != nil && time.Now().Before(x.Until)
+	if !isLive && e.Waited.Wall > crowdedAfter && e.MayBeInReach(position) {
+		s.askForSettings(q)
+	}
 	if x == nil {
+		if s.Catalog.IsUntold() {
+			e.Opinion = version.Changed // for all that the box can tell
+		}
 		return nil
 	}
-	isLive := time.Now().Before(x.Until)
 	isAhead := x.IsOurs && x.AsOf > position
 	isWorthUsing := isLive || !x.IsUnchanged || q.Excerpt != nil
 	if !isAhead || !isWorthUsing || !s.mayGoBy(q, x) {
@@ -48,14 +57,37 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.excerpt = x
 	e.ByExcerpt = isLive
 	e.Ahead = x.AsOf - position
-	e.LacksView = s.wouldUndelete(q, x.AsOf)
+	e.LacksView = s.isOverruled(q, x)
 	return nil
 }
 
-// wouldUndelete reports whether a view at some position lacks a deletion of the name that the box
-// has been shown for another request.
-func (s *seeker) wouldUndelete(q *api.Query, position object.Version) bool {
-	return q.Version == 0 && !q.OnlySettings && s.Catalog.DeletedAt(q.Name) > position
+// askForSettings has the box shown whether what it would serve has been closed, however many other
+// names are wanted. It asks only of buckets and host names that the box has, so those topics are few.
+func (s *seeker) askForSettings(q *api.Query) {
+	if owner := s.Catalog.Terms(object.Topic{Host: q.Host}).Owner; owner != "" {
+		s.Catalog.Excerpt(object.Topic{Host: q.Host, Name: object.Name(owner + "/")}, object.AskFirst)
+	} else if _, isKnown := s.Catalog.Newest(q.Name); isKnown {
+		s.Catalog.Excerpt(object.Topic{Name: object.Name(q.Name.Bucket() + "/")}, object.AskFirst)
+	}
+}
+
+// isOverruled reports whether another request's excerpt has shown a deletion of the name, or an
+// owner of the host name, that a view lacks. x is nil for the box's own view.
+func (s *seeker) isOverruled(q *api.Query, x *object.Excerpt) bool {
+	position := s.Catalog.Position()
+	if x != nil {
+		position = x.AsOf
+	}
+	shown := s.Catalog.Shown(q.Host, q.Name, position)
+	switch {
+	case shown.IsDeleted && q.Version == 0 && !q.OnlySettings:
+		return true
+	case shown.Owner == nil:
+		return false
+	case x != nil:
+		return *shown.Owner != x.Terms.Owner
+	}
+	return *shown.Owner != s.Catalog.Terms(object.Topic{Host: q.Host}).Owner
 }
 
 // opinionOf is what an excerpt that the read can't go by says of the box's own catalogue.

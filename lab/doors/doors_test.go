@@ -231,3 +231,90 @@ func TestABoxThatIsCutOffAgainServesADeletedFileByNoURL(t *testing.T) {
 		expect(byHost, http.StatusServiceUnavailable)
 	})
 }
+
+func TestWhatOneExcerptHasShownToBeClosedIsServedByNoURLInASecondCut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{network: startNetwork(t, 1, dir)}
+		defer s.stop()
+		s.at = s.leader()
+		s.begin()
+		s.issueTokens()
+		late := s.boxes[len(s.boxes)-1]
+		revoked, good := s.tokens[0], s.tokens[1]
+		expect := func(host, path string, status int) outcome {
+			t.Helper()
+			got := late.ask(probe{method: "GET", host: host, path: path})
+			if got.status != status {
+				t.Errorf("%s%.40s got %+v, and not %d", host, path, got, status)
+			}
+			return got
+		}
+		expectOthers := func(status int) {
+			t.Helper()
+			expect(address, "/docs/help.html", status)
+			expect(address, fmt.Sprint("/docs/terms.txt?version=", s.numbered[4].Version), status)
+			expect(address, "/green/help.html?"+revoked.links["green"], status)
+			expect(hosts[0], "/help.html", status)
+		}
+		time.Sleep(version.VisibleIn)
+		expectOthers(http.StatusOK)
+		s.starve(s.laggards())
+		s.configure("docs", object.BucketChange{Private: new(true)})
+		s.must(s.at.keyring.Revoke(s.Context(), revoked.publisher.AccessKey))
+		s.moveHost(hosts[0], "")
+		s.moveHost(hosts[0], "green")
+		time.Sleep(version.VisibleIn)
+		expect(address, "/docs/terms.txt", http.StatusUnauthorized)
+		expect(hosts[0], "/terms.txt", http.StatusUnauthorized)
+		s.world.IsolateSites(late.Site)
+		time.Sleep(time.Minute)
+		expectOthers(http.StatusServiceUnavailable)
+		expect(address, "/blue/help.html", http.StatusOK)
+		for _, bucket := range []string{"docs", "green"} {
+			got := expect(address, "/"+bucket+"/help.html?"+good.links[bucket], http.StatusOK)
+			if !strings.HasPrefix(got.caching, "private") {
+				t.Errorf("a good link to %s got %+v", bucket, got)
+			}
+		}
+	})
+}
+
+func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{network: startNetwork(t, 1, dir)}
+		defer s.stop()
+		s.at = s.leader()
+		s.begin()
+		late := s.laggards()[0]
+		time.Sleep(version.VisibleIn)
+		s.starve(s.laggards())
+		s.configure("docs", object.BucketChange{Private: new(true)})
+		s.must(s.at.keyring.Revoke(s.Context(), s.tokens[0].publisher.AccessKey))
+		s.moveHost(hosts[0], "")
+		s.moveHost(hosts[0], "green")
+		time.Sleep(version.VisibleIn)
+		var crowd sync.WaitGroup
+		defer crowd.Wait()
+		crowd.Go(func() {
+			for i := range 15_000 {
+				late.ledger.Excerpt(object.Topic{Name: object.Name(fmt.Sprint("junk/", i))}, object.AskNow)
+				time.Sleep(time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+		closed := []probe{
+			{method: "GET", host: address, path: "/docs/help.html"},
+			{method: "GET", host: address, path: "/green/help.html?" + s.tokens[0].links["green"]},
+			{method: "GET", host: hosts[0], path: "/help.html"},
+		}
+		for i, got := range late.askAll(closed) {
+			if got.status < http.StatusBadRequest {
+				t.Errorf("%s got %+v", closed[i], got)
+			}
+		}
+	})
+}

@@ -122,7 +122,7 @@ func (n *network) openDoors(b *box, net peer.Network, log *slog.Logger) *service
 	}
 	b.keyring = access.New(l, key)
 	b.gate = private.New(private.Config{
-		IsPrivate: l.IsPrivate, Position: l.Position, Fresh: l.Fresh, Regained: l.Regained,
+		IsPrivate: l.IsPrivate, Position: l.Position, Fresh: l.Fresh, Regained: l.Regained, Shown: l.Shown,
 		Authority: signer{b.Trusted}, Clock: l, Keyring: b.keyring,
 	})
 	cookies := session.NetworkOf("test")

@@ -46,7 +46,9 @@ type Config struct {
 	// Fresh, if set, reports whether the box has lately heard all that was committed.
 	Fresh func(context.Context) bool
 	// Regained, if set, refuses while the box lacks settings that it once knew.
-	Regained  func(context.Context) error
+	Regained func(context.Context) error
+	// Shown, if set, is what any excerpts from beyond a position have said of a name.
+	Shown     func(host string, name object.Name, beyond object.Version) object.Shown
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
@@ -60,6 +62,8 @@ type Gate struct {
 	verified *lru.Cache[string, link]
 	// revoked lists, in order, the tokens that an excerpt says are revoked.
 	revoked []string
+	// asOf is that excerpt's position.
+	asOf object.Version
 }
 
 // New makes a Gate.
@@ -73,7 +77,7 @@ func (g *Gate) In(x *object.Excerpt) *Gate {
 	if g == nil || x == nil {
 		return g
 	}
-	in := &Gate{cfg: g.cfg, verified: g.verified, revoked: x.Terms.Revoked}
+	in := &Gate{cfg: g.cfg, verified: g.verified, revoked: x.Terms.Revoked, asOf: x.AsOf}
 	in.cfg.IsPrivate = x.IsPrivate
 	return in
 }
@@ -116,14 +120,31 @@ func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (que
 
 // Admit refuses unless the name is public, or the proof covers it. It never looks at whether the name exists.
 func (g *Gate) Admit(name object.Name, p api.Proof) error {
-	if !g.IsPrivate(name) {
-		return nil
+	if g.IsPrivate(name) {
+		// The box may just have caught up, and the token have ended only after the bucket opened.
+		if _, err := g.admit(name, p); err != nil && g.IsPrivate(name) {
+			return err
+		}
 	}
-	_, err := g.admit(name, p)
-	if err != nil && !g.IsPrivate(name) {
-		return nil // the box has just caught up, and the token may have ended only after the bucket opened
-	}
+	_, err := g.admitAsShown(name, p)
 	return err
+}
+
+// admitAsShown refuses whoever another request's excerpt, newer than the gate's view, would keep
+// out. isPrivate is whether that has made the name private.
+func (g *Gate) admitAsShown(name object.Name, p api.Proof) (isPrivate bool, err error) {
+	if g == nil || g.cfg.Shown == nil {
+		return false, nil
+	}
+	shown := g.cfg.Shown("", name, max(g.asOf, g.cfg.Position()))
+	if !shown.IsPrivate && (len(shown.Revoked) == 0 || !g.IsPrivate(name)) {
+		return false, nil
+	}
+	newer := &Gate{cfg: g.cfg, verified: g.verified, revoked: shown.Revoked}
+	if _, err := newer.admit(name, p); err != nil {
+		return false, object.ErrTooFarBehind
+	}
+	return shown.IsPrivate, nil
 }
 
 // admit also reports whether it was a link that covered the name. What a request says outright counts before its cookies.
@@ -288,13 +309,20 @@ func (g *guard) Open(ctx context.Context, q api.Query) (answer api.Answer, err e
 		}
 	}
 	answer, err = g.next.Open(ctx, q)
+	if api.AsOutdated(err) != nil {
+		return answer, err
+	}
+	isShownPrivate, overruled := g.admitAsShown(q.Name, q.Proof)
 	// An excerpt's setting is newer than any that this box has passed through meanwhile.
-	if !g.cfg.IsPrivate(q.Name) && !answer.Private || api.AsOutdated(err) != nil {
+	if !g.cfg.IsPrivate(q.Name) && !answer.Private && !isShownPrivate && overruled == nil {
 		return answer, err
 	}
 	// A box that is behind catches up during a read. With a secret it may hear of the setting, of a revocation, or of the date.
 	if !wasAdmitted || g.cfg.Position() != admittedAt {
 		byLink, refusal = g.admit(q.Name, q.Proof)
+	}
+	if overruled != nil {
+		refusal = overruled
 	}
 	if refusal == nil && err == nil && byLink {
 		var module bool

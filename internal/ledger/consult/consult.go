@@ -7,6 +7,8 @@
 //
 //	consult.go  this box's own excerpts
 //	share.go    answers, as they are signed, merged and passed down
+//	shown.go    what they have shown to be closed, for requests that get none
+//	upgrade.go  what stands in for them beside the build of format 5
 package consult
 
 import (
@@ -67,15 +69,16 @@ type Catalog interface {
 type Service struct {
 	Config
 	sharing
-	own   places
-	toAsk chan object.Topic
+	own, first places
+	toAsk      chan errand
 	// foreseen is replaced, and never changed. It is nil while the box has no excerpt.
 	foreseen atomic.Pointer[[]object.HistorySpan]
+	// untold is when the box last asked for a digest, and got one.
+	untold atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	topics *lru.LRU[string, *wanted]
-	// deletions has those that excerpts have shown. Another URL may lead to the same name.
-	deletions *lru.LRU[object.Name, object.Version]
+	shown  shown
 	// furthest is the highest position of any excerpt in topics, and lastWanted the last call of Excerpt that asked.
 	furthest   object.Version
 	lastWanted time.Time
@@ -90,13 +93,21 @@ type wanted struct {
 	excerpt *object.Excerpt
 }
 
+// An errand is a question that has been given a place.
+type errand struct {
+	topic object.Topic
+	place places
+}
+
 // New makes a Service, and registers its handler.
 func New(c Config) *Service {
-	s := &Service{Config: c, own: make(places, maxQuestions), toAsk: make(chan object.Topic, maxQuestions)}
+	s := &Service{Config: c, own: make(places, maxQuestions), first: make(places, maxFirst)}
+	s.toAsk = make(chan errand, maxQuestions+maxFirst)
 	s.topics, _ = lru.NewLRU[string, *wanted](maxTopics, nil) // fails only for a size below one
-	s.deletions, _ = lru.NewLRU[object.Name, object.Version](maxTopics, nil)
+	s.shown = newShown()
 	s.sharing.init()
 	wire.Handle(c.Net, peer.KindLedgerExcerpt, s.answer)
+	c.Net.Handle(peer.KindLedgerDigest, s.answerDigest)
 	return s
 }
 
@@ -129,23 +140,16 @@ func (s *Service) Excerpt(topic object.Topic, urgency object.Urgency) *object.Ex
 			about.due = now.Add(patience)
 		}
 	}
-	if !now.Before(about.due) && s.own.take() {
+	place := s.own
+	if urgency == object.AskFirst {
+		place = s.first
+	}
+	if !now.Before(about.due) && place.take() {
 		about.due = now.Add(excerptLife / 2)
 		own, _ := wire.Decode[object.Topic]([]byte(key)) // the request's strings are in a buffer that will be reused
-		s.toAsk <- own                                   // it has room for as many as there are places
+		s.toAsk <- errand{topic: own, place: place}      // it has room for as many as there are places
 	}
 	return about.excerpt
-}
-
-// DeletedAt is the position of the last deletion of a name that any excerpt has shown, or zero.
-func (s *Service) DeletedAt(name object.Name) object.Version {
-	if s.foreseen.Load() == nil {
-		return 0
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	position, _ := s.deletions.Get(name)
-	return position
 }
 
 // Foreseen has the history spans of the furthest excerpt that follows this box's history.
@@ -166,7 +170,7 @@ func (s *Service) Review(head object.Version) {
 	s.heads[headsKept] = max(head, position)
 	if s.furthest <= position && time.Since(s.lastWanted) > excerptLife && s.topics.Len() > 0 {
 		s.topics.Purge()
-		s.deletions.Purge()
+		s.shown = newShown()
 		s.forgetAnswers()
 		s.foreseen.Store(nil)
 	}
@@ -178,17 +182,17 @@ func (s *Service) Run(ctx context.Context) {
 	defer asking.Wait()
 	for {
 		select {
-		case topic := <-s.toAsk:
-			asking.Go(func() { s.ask(ctx, topic) })
+		case e := <-s.toAsk:
+			asking.Go(func() { s.ask(ctx, e.topic, e.place) })
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Service) ask(ctx context.Context, topic object.Topic) {
+func (s *Service) ask(ctx context.Context, topic object.Topic, place places) {
 	began := time.Now()
-	defer s.own.leave(began)
+	defer place.leave(began)
 	s.mu.Lock()
 	least := s.heads[0]
 	s.mu.Unlock()
@@ -198,6 +202,7 @@ func (s *Service) ask(ctx context.Context, topic object.Topic) {
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
 	if err != nil || got.excerpt.AsOf < least {
 		s.note(topic, nil, began.Add(retryAfter))
+		s.checkForOlderBuild(ctx)
 		return
 	}
 	x := *got.excerpt
@@ -230,11 +235,8 @@ func (s *Service) note(topic object.Topic, x *object.Excerpt, due time.Time) {
 		return
 	}
 	about.excerpt = x
-	for _, entry := range x.Entries {
-		known, _ := s.deletions.Peek(entry.Newest.Name)
-		if x.IsOurs && entry.Newest.Deleted {
-			s.deletions.Add(entry.Newest.Name, max(known, entry.Newest.Version))
-		}
+	if x.IsOurs {
+		s.shown.add(x)
 	}
 	if x.IsOurs && x.AsOf >= s.furthest {
 		s.furthest = x.AsOf

@@ -23,6 +23,8 @@ const (
 	// passes on. Each keeps its place for questionGap at least, so a box sends at most 128 a second.
 	maxQuestions = 16
 	questionGap  = 250 * time.Millisecond
+	// maxFirst places, for 16 more a second, are kept for topics that a crowd must not hold up.
+	maxFirst = 4
 	// maxSigning places bound a trusted box to 256 excerpts a second, however many children ask.
 	maxSigning = 64
 	// maxShared answers are more than a box can sign or be sent in shareLife.

@@ -20,6 +20,8 @@ type lag struct {
 	stuckAt atomic.Uint64
 	// isCutOff is set once they hear nothing more.
 	isCutOff atomic.Bool
+	// isUntold is set if the boxes above have a build with no excerpts.
+	isUntold atomic.Bool
 	// settings are bucket b's in each excerpt, and not in their own catalogues.
 	settings atomic.Pointer[object.Bucket]
 	excerpts sync.Map // the last, by name
@@ -73,8 +75,10 @@ func (laggingLedger) Terms(object.Topic) object.Terms {
 	return object.Terms{Buckets: []object.BucketTerms{{Name: "b"}}}
 }
 
+func (l laggingLedger) IsUntold() bool { return l.isUntold.Load() }
+
 func (l laggingLedger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Excerpt {
-	if urgency == object.AskNever {
+	if urgency == object.AskNever || l.IsUntold() {
 		last, _ := l.excerpts.Load(topic.Name)
 		x, _ := last.(*object.Excerpt)
 		return x
@@ -175,6 +179,20 @@ func TestABoxThatIsCutOffAgainDoesNotGoBackFromAnExcerpt(t *testing.T) {
 		time.Sleep(time.Minute)
 		if o := r.try("c0", api.Query{Name: changed.Name, MinPosition: changed.Version}); o.Record.Version != changed.Version || !o.Stale {
 			t.Errorf("it got version %d (stale %v, %v)", o.Record.Version, o.Stale, o.err)
+		}
+	})
+}
+
+func TestALateBoxThatAnOlderBuildCannotTellRefusesUntilItIsCutOff(t *testing.T) {
+	behind(t, func(r *rig, late *lag) {
+		late.isUntold.Store(true)
+		r.publish("b/map", kb, "a0")
+		if o := r.try("c0", api.Query{Name: "b/map"}); !refusedFor(o, object.NotNow) {
+			t.Errorf("it got version %d (%v)", o.Record.Version, o.err)
+		}
+		late.isCutOff.Store(true)
+		if o := r.try("c0", api.Query{Name: "b/map"}); o.Record.Version != 1 || !o.Stale {
+			t.Errorf("cut off, it got version %d (%v)", o.Record.Version, o.err)
 		}
 	})
 }

@@ -263,7 +263,9 @@ func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
 func (r *rig) Excerpt(object.Topic, object.Urgency) *object.Excerpt { return nil }
 
-func (r *rig) DeletedAt(object.Name) object.Version { return 0 }
+func (r *rig) Shown(string, object.Name, object.Version) object.Shown { return object.Shown{} }
+
+func (r *rig) IsUntold() bool { return false }
 
 func (r *rig) Terms(object.Topic) object.Terms { return object.Terms{} }
 

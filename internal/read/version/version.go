@@ -138,7 +138,7 @@ type LagSigns struct {
 	// Ahead is how far that excerpt, recent or not, is beyond the box's own position.
 	Ahead object.Version
 	// LacksView is set if an excerpt has led the request to names that it says nothing of, or has
-	// shown a deletion that the read's view lacks.
+	// shown a deletion or a host name's owner that the read's view lacks.
 	LacksView bool
 	// Opinion is what an excerpt that the read can't go by says of the box's own catalogue.
 	Opinion Opinion

@@ -34,8 +34,11 @@ const KindLedgerFormat Kind = 130
 // A voter's log, for one that has restarted.
 const KindLedgerLend Kind = 35
 
-// A trusted box's excerpt of the catalogue, for one that is behind. 36 was in use before format 6.
+// A trusted box's excerpt of the catalogue, for one that is behind.
 const KindLedgerExcerpt Kind = 230
+
+// What the build of format 5 asks for in place of an excerpt.
+const KindLedgerDigest Kind = 36
 
 // A forced recovery's order to stop the epoch that it is to follow.
 const KindLedgerHalt Kind = 39
