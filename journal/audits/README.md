@@ -21,3 +21,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [changed-tests-restored](changed-tests-restored.md): which of the tests that format 5 had weakened are restored
 - [changed-tests-format-6](changed-tests-format-6.md): whether the tests and the lab that changed with format 6 are as strict
 - [undo-origins-trash-and-floods](undo-origins-trash-and-floods.md): those mechanisms, and retries across deploys, on real boxes
+- [late-boxes](late-boxes.md): real boxes that are far behind, by every door, in mid-upgrade, in a crowd and in a second cut

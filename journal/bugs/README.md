@@ -25,6 +25,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
+| [late-box-is-not-told](late-box-is-not-told.md) | a late box that gets no excerpt serves what was erased, or after a restart what was closed | `TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion` |
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
 | [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |

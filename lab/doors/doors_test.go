@@ -1,6 +1,7 @@
 package doors
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 var (
@@ -242,7 +244,8 @@ func TestWhatOneExcerptHasShownToBeClosedIsServedByNoURLInASecondCut(t *testing.
 		s.begin()
 		s.issueTokens()
 		late := s.boxes[len(s.boxes)-1]
-		revoked, good := s.tokens[0], s.tokens[1]
+		revoked := s.tokens[0]
+		good := s.tokens[1]
 		expect := func(host, path string, status int) outcome {
 			t.Helper()
 			got := late.ask(probe{method: "GET", host: host, path: path})
@@ -281,8 +284,9 @@ func TestWhatOneExcerptHasShownToBeClosedIsServedByNoURLInASecondCut(t *testing.
 	})
 }
 
-func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.T) {
-	t.Parallel()
+// servedInACrowd makes changes while a box lags, and lists the reads that it then serves, while so
+// many other names are wanted that those get no excerpts.
+func servedInACrowd(t *testing.T, change func(*story) []probe) (served error) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{network: startNetwork(t, 1, dir)}
@@ -292,10 +296,7 @@ func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.
 		late := s.laggards()[0]
 		time.Sleep(version.VisibleIn)
 		s.starve(s.laggards())
-		s.configure("docs", object.BucketChange{Private: new(true)})
-		s.must(s.at.keyring.Revoke(s.Context(), s.tokens[0].publisher.AccessKey))
-		s.moveHost(hosts[0], "")
-		s.moveHost(hosts[0], "green")
+		closed := change(s)
 		time.Sleep(version.VisibleIn)
 		var crowd sync.WaitGroup
 		defer crowd.Wait()
@@ -306,15 +307,40 @@ func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.
 			}
 		})
 		time.Sleep(time.Second)
-		closed := []probe{
+		for i, got := range late.askAll(closed) {
+			if got.status < http.StatusBadRequest {
+				served = errors.Join(served, fmt.Errorf("%s got %+v", closed[i], got))
+			}
+		}
+	})
+	return served
+}
+
+func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.T) {
+	t.Parallel()
+	served := servedInACrowd(t, func(s *story) []probe {
+		s.configure("docs", object.BucketChange{Private: new(true)})
+		s.must(s.at.keyring.Revoke(s.Context(), s.tokens[0].publisher.AccessKey))
+		s.moveHost(hosts[0], "")
+		s.moveHost(hosts[0], "green")
+		return []probe{
 			{method: "GET", host: address, path: "/docs/help.html"},
 			{method: "GET", host: address, path: "/green/help.html?" + s.tokens[0].links["green"]},
 			{method: "GET", host: hosts[0], path: "/help.html"},
 		}
-		for i, got := range late.askAll(closed) {
-			if got.status < http.StatusBadRequest {
-				t.Errorf("%s got %+v", closed[i], got)
-			}
-		}
 	})
+	if served != nil {
+		t.Error(served)
+	}
+}
+
+// This is expected to fail: see journal/bugs/late-box-is-not-told.md.
+func TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "late-box-is-not-told", servedInACrowd(t, func(s *story) []probe {
+		rec := s.numbered[0]
+		_, err := s.at.Publisher.Erase(s.Context(), rec.Name, rec.Version)
+		s.must(err)
+		return []probe{{method: "GET", host: address, path: fmt.Sprintf("/%s?version=%d", rec.Name, rec.Version)}}
+	}))
 }
