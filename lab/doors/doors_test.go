@@ -339,8 +339,15 @@ func TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion(t *
 	t.Parallel()
 	knownbug.Expect(t, "late-box-is-not-told", servedInACrowd(t, func(s *story) []probe {
 		rec := s.numbered[0]
+		path := fmt.Sprintf("/%s?version=%d", rec.Name, rec.Version)
+		s.laggards()[0].ask(probe{method: "GET", host: address, path: path}) // so that it has a copy
 		_, err := s.at.Publisher.Erase(s.Context(), rec.Name, rec.Version)
 		s.must(err)
-		return []probe{{method: "GET", host: address, path: fmt.Sprintf("/%s?version=%d", rec.Name, rec.Version)}}
+		// Each host name makes another topic, and any one may get a place by luck.
+		reads := make([]probe, 20)
+		for i := range reads {
+			reads[i] = probe{method: "GET", host: fmt.Sprint(i, ".example"), path: path}
+		}
+		return reads
 	}))
 }
