@@ -22,3 +22,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [changed-tests-format-6](changed-tests-format-6.md): whether the tests and the lab that changed with format 6 are as strict
 - [undo-origins-trash-and-floods](undo-origins-trash-and-floods.md): those mechanisms, and retries across deploys, on real boxes
 - [late-boxes](late-boxes.md): real boxes that are far behind, by every door, in mid-upgrade, in a crowd and in a second cut
+- [stewards-beats-and-format-6](stewards-beats-and-format-6.md): real boxes whose stewards fail, in an upgrade, a recovery and with no leader
