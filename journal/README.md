@@ -133,6 +133,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [finding-the-venue](finding-the-venue.md): riders who skip its resolver, and a zone that can be delegated
 - [top](top.md), [drain-from-anywhere](drain-from-anywhere.md): seeing and running the network from one place
 - [console](console.md): seeing a network that has no centre
+- [one-name](one-name.md): giving each thing one word
 - [layout](layout.md): a tree that shows the design, and one way to count and to ask
 - [systemd](systemd.md): the unit, run for real
 - [release](release.md): the package, the image and the clients' modules
@@ -158,6 +159,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [cost-of-format-5](cost-of-format-5.md): what its fixes cost together
 - [150-boxes-behind-nat](150-boxes-behind-nat.md): kills, a cut, a flood of missing names and an overloaded publisher
 - [known-bugs-settled](known-bugs-settled.md): what became of the doubtful limits, tests and documents of 0.2.0
+- [earlier-cases](earlier-cases.md): the outside cases of earlier builds, run on format 6
 - [refuting-the-limits](refuting-the-limits.md): attempts to cure what was called unavoidable
 - [large-files](large-files.md): work that was set aside, and why
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
@@ -171,6 +173,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [lab](lab.md): an instrument that doesn't trust the system
 - [peers](peers.md): making nginx and Varnish hard to beat
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days
+- [unseen-workloads](unseen-workloads.md): first playings of traffic that nobody had tuned for
 - [live-workloads](live-workloads.md): streams, feeds and maps, on which Tidewater has little lead over nginx
 - [packet-links](packet-links.md): real TCP between boxes on one machine
 - [relay](relay.md): shaping links without root. **Replaced** by packet-links wherever TCP's behaviour matters.

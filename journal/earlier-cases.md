@@ -1,0 +1,17 @@
+# The cases of earlier builds, on format 6
+
+An independent check keeps a script for each bug that it has shown on real boxes. All ran once on `3612f1d6`, on crowded cores.
+
+| cases | passed | the others |
+| --- | --- | --- |
+| losses, leaks and wrong answers shown at `3984dbec` | 19 of 19 | |
+| shown at `d7303520` | 139 of 146 | As at `3984dbec`: six need a retired build beside this one, and `k06` is a stated limit. |
+| shown at `1134512f` | 32 of 33 | `warm-is-evicted` needs a feature that is not built. |
+| shown at `903b918` | 84 of 91 | Six speak the boxes' protocol, or patch their source, and no longer fit. Copies with the new protocol's name, and without the removed board, pass. The seventh is below. |
+
+Two refusals showed, and `3984dbec` has both.
+
+- **`restored-voters-fork` stops in its set-up,** in which ten deploys of one bucket race: one gets 503, "another change came first". That was in four runs of four, and in two of three with `3984dbec`.
+  A copy that sends such a deploy again passes.
+- **`thief-fills-every-floor` passes as it is, but its thief no longer gets through a handshake.** With one that does, a publish got 503, "recorded, but no trusted box could get a copy", in seven runs of nine,
+  and in eight of eight with `3984dbec`. The thief took no room, and repair ended. By the sizes, the trusted boxes' 4 MB are all but full. That cause was not confirmed.
