@@ -97,3 +97,10 @@ A 404 below a paused parent took up to 1.8 s, since each round waited for its he
 Among 1,000 simulated boxes with a fifth starved, one box heard nothing for 22 s. It asked only its parent and its backups, which were site-mates, and trusted the parent to look further.
 That run was not repeated, but a test with a site's first three boxes starved showed the same. A box whose parent is late now glances at site-mates and near sites too, at the same rate.
 In that run 159 of the 636 dials that involved a voter were lost boxes' searches, which ask the voters last, but still ask them.
+
+## Two failures that the whole of CI found
+
+- **A stuck pull.** A site's first box asked a site-mate only at every third glance. `TestAfterAHealAStuckPullDoesNotKeepABoxBehindItsSiteMates` had passed by the phase of those, and failed 80 times of 80 once
+  a later change shifted it. The box now asks a site-mate in each round while it lacks entries that it was offered: 24 of 24 pass.
+- **Uneven stewards.** A voter used up its site's turn, so one site could have two stewards and another none. Each such site cost 23 more messages a second between sites, and
+  `TestAFloodOfConfirmationsCostsTheVotersNoMoreThanATrickle` once counted 169, for a limit of 150. With turns counted apart, the most in 100 runs fell from 147 to 124. Neither test was changed.

@@ -98,8 +98,15 @@ func eligibleStewards(all *roster.Roster, voterSet catalog.VoterSet) []roster.Bo
 		return m.Draining || m.Metered || m.Box == voterSet.Leader
 	})
 	turns := map[roster.Box]int{}
-	inSite := map[roster.Site]int{}
+	// A voter takes no turn from its site-mates, or its site could have no steward while
+	// another had two.
+	seated := map[roster.Site]int{}
+	unseated := map[roster.Site]int{}
 	for _, m := range members {
+		inSite := unseated
+		if _, hasSeat := voterSet.SeatOf(m.Box); hasSeat {
+			inSite = seated
+		}
 		turns[m.Box] = inSite[m.Site]
 		inSite[m.Site]++
 	}
