@@ -134,6 +134,8 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	if err := r.Catalog.CaughtUp(ctx); err != nil {
 		return &setback{error: err, lacksEntries: true, position: r.Catalog.Position()}
 	}
+	judgedAt := r.Catalog.Position() // as freshness was last judged
+	hasJudgedAgain := false
 	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
 	if !e.Fresh {
 		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
@@ -148,6 +150,12 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		e.LinkPatience = r.Locator.Patience()
 		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
+			// The box may have caught up between that judgement and this decision.
+			if !e.Fresh && !hasJudgedAgain && r.Catalog.Position() != judgedAt && r.isFreshNow() {
+				hasJudgedAgain = true
+				e.Fresh = true
+				continue
+			}
 			// A recovery may have given up the first publish of a name that has no record.
 			if absence := object.AsRefusal(step.Err); q.Version == 0 && absence.Reason == object.NotFound {
 				newest, _ := choices.known.Newest(q.Name)
@@ -178,6 +186,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			if err := r.wait(ctx, min(step.Position, r.Catalog.Position())); err != nil {
 				return err
 			}
+			judgedAt = r.Catalog.Position()
 			e.Fresh = r.Catalog.Fresh(ctx)
 			e.LagSigns = r.lagSigns(e.LagSigns)
 		}
