@@ -270,3 +270,20 @@ func TestABoxSeeksNoParentUntilItsBudgetHasRoom(t *testing.T) {
 		mustHaveBeenSent(t, root.stream(3, w.boxes), w.boxes)
 	})
 }
+
+func TestLongObjectsAreOrderedOnlyAfterSeveralAreReadInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		w.size = 2 * object.StartBytes
+		root := w.boxes[0]
+		readers := w.boxes[1:]
+		for range 4 {
+			root.stream(3, nil)
+			root.stream(1, readers)
+		}
+		if received := readers[0].orders.Stats().ReceivedBytes; received > 0 {
+			t.Errorf("reads of every fourth object brought %d bytes by order", received)
+		}
+		mustHaveBeenSent(t, root.stream(longReadsInRow+1, readers), readers)
+	})
+}

@@ -34,7 +34,9 @@ type town struct {
 
 	mu       sync.Mutex
 	position object.Version
-	signed   map[string]bool
+	// size is that of each segment.
+	size   int
+	signed map[string]bool
 	// into counts the bytes of parcels that have crossed each site's uplink, and handled each box's messages in and out.
 	into    map[roster.Site]int
 	handled map[roster.Box]int
@@ -54,7 +56,7 @@ type box struct {
 }
 
 func newTown(t *testing.T, sites, boxesPerSite int) *town {
-	w := &town{World: peertest.New(1), t: t, signed: map[string]bool{}, into: map[roster.Site]int{}, handled: map[roster.Box]int{}}
+	w := &town{World: peertest.New(1), t: t, size: segmentBytes, signed: map[string]bool{}, into: map[roster.Site]int{}, handled: map[roster.Box]int{}}
 	t.Cleanup(w.Close)
 	for i := range sites * boxesPerSite {
 		site := roster.Site(fmt.Sprint("s", i/boxesPerSite))
@@ -164,12 +166,12 @@ type upload struct {
 }
 
 func (b *box) sign() (u upload) {
-	body := bytes.Repeat([]byte(rand.Text()), segmentBytes)[:segmentBytes]
+	body := bytes.Repeat([]byte(rand.Text()), b.size)[:b.size]
 	for chunk := range slices.Chunk(body, object.ChunkBytes) {
 		u.chunks = append(u.chunks, chunk)
 		u.hashes = u.hashes.Add(chunk)
 	}
-	u.draft = object.Record{Name: object.Name("live/match/" + rand.Text()), Size: segmentBytes, Root: u.hashes.Root()}
+	u.draft = object.Record{Name: object.Name("live/match/" + rand.Text()), Size: int64(b.size), Root: u.hashes.Root()}
 	rand.Read(u.draft.Upload[:])
 	u.draft.Upload = b.orders.Mark(u.draft)
 	u.intent = wire.Encode(ledger.Intent{Record: u.draft, Ticket: b.Ticket(30 * time.Second)})

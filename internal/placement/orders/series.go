@@ -17,6 +17,8 @@ const (
 	leastQuiet = 15 * time.Second
 	// recentFor is how far behind a series' newest version a read may be, and still show that the next is wanted.
 	recentFor = 30 * time.Second
+	// longReadsInRow is how many successive versions must be read before long objects are ordered.
+	longReadsInRow = 3
 )
 
 // A series is what every box learns of one from the ledger and from its own readers.
@@ -30,6 +32,8 @@ type series struct {
 	// hasPlaylist is set for a folder in which a playlist is being rewritten.
 	hasPlaylist bool
 	credit      placement.Credit
+	// unread counts the versions since the last read here, and readsInRow the reads since one was skipped.
+	unread, readsInRow int
 	// registered are the boxes that have asked this one, as a registrar, for a parent.
 	registered []registration
 }
@@ -92,10 +96,23 @@ func (s *series) add(rec *object.Record, now time.Duration) {
 		s.seen = now
 	}
 	s.versions++
+	s.unread++
 	s.newest = latest{name: rec.Name, version: rec.Version, unixMs: rec.PublishedUnixMs}
 	s.gap = max(now-s.seen, s.gap*7/8)
 	s.size = max(rec.Size, s.size*7/8)
 	s.seen = now
+}
+
+// countRead extends the row of reads, or begins another. One version may have come a moment before its turn.
+func (s *series) countRead() {
+	switch s.unread {
+	case 0: // another old version, which says nothing of the next
+	case 1, 2:
+		s.readsInRow++
+	default:
+		s.readsInRow = 1
+	}
+	s.unread = 0
 }
 
 // Read counts a client's read of a version's start. Nil Orders count nothing.
@@ -113,6 +130,12 @@ func (o *StandingOrders) Read(rec *object.Record) {
 	defer o.mu.Unlock()
 	s, ok := o.known.Peek(id)
 	if !ok || !isOrderable(rec) || s.newest.unixMs-rec.PublishedUnixMs > recentFor.Milliseconds() {
+		return
+	}
+	s.countRead()
+	// An order brings whole versions. Most readers of a long object take only its start, and its
+	// folder's next name has other readers, unless a playlist or a row of reads shows a stream.
+	if !id.Rewrites && !s.hasPlaylist && rec.Size > object.StartBytes && s.readsInRow < longReadsInRow {
 		return
 	}
 	now := o.now()
