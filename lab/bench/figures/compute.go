@@ -85,6 +85,7 @@ func (c *computer) partOf(r history.Record) (*computer, error) {
 }
 
 func (c *computer) conclude(parts []*computer, records []history.Record) (*Report, error) {
+	byMachine := phasesByMachine(c.order, parts, records) // first, since absorb joins the parts' samples
 	for _, part := range parts {
 		c.absorb(part)
 	}
@@ -93,6 +94,7 @@ func (c *computer) conclude(parts []*computer, records []history.Record) (*Repor
 		return nil, err
 	}
 	report := c.report(records)
+	report.PhasesByMachine = byMachine
 	return report, cmp.Or(report.addSpending(records), report.addRoles(records))
 }
 

@@ -33,8 +33,10 @@ type Report struct {
 	LastMinute Waits          `json:"last_minute_live_wait_ms"`
 	Failures   check.Failures `json:"failures"`
 	// Boxes, in a run on several machines, has what each spent. The one with the most memory comes first.
-	Boxes  []Box   `json:"boxes,omitempty"`
-	Stages []Stage `json:"stages"`
+	Boxes []Box `json:"boxes,omitempty"`
+	// Stages and PhasesByMachine say how the machines differed, and where their time went.
+	Stages          []Spread `json:"stages"`
+	PhasesByMachine []Spread `json:"phases_by_machine,omitempty"`
 	// Gaps are the ways in which the record is incomplete. Floors are judged only until the first machine was stopped.
 	Gaps []string `json:"gaps,omitempty"`
 	// Collapsed says when and why the machines ended the run early.

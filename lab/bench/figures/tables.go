@@ -7,44 +7,21 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"text/tabwriter"
-
-	"harborline.example/tidewater/lab/bench/history"
 )
 
 // causesShown of the failed reads are enough to start with. The report has them all.
 const causesShown = 8
 
-// A Stage is how long the machines took over one part of a run.
-type Stage struct {
-	Name     string  `json:"name"`
-	MedianS  float64 `json:"median_s"`
-	LongestS float64 `json:"longest_s"`
-}
-
-func stagesOf(records []history.Record) (stages []Stage) {
-	var names []string
-	seconds := map[string][]float64{}
-	for _, record := range records {
-		for _, stage := range record.Stages {
-			if seconds[stage.Name] == nil {
-				names = append(names, stage.Name)
-			}
-			seconds[stage.Name] = append(seconds[stage.Name], math.Round(10*stage.Seconds)/10)
-		}
-	}
-	for _, name := range names {
-		sorted := slices.Sorted(slices.Values(seconds[name]))
-		stages = append(stages, Stage{Name: name, MedianS: sorted[len(sorted)/2], LongestS: sorted[len(sorted)-1]})
-	}
-	return stages
-}
-
-// WriteTables saves the run step by step in steps.txt, box by box in boxes.txt, and its messages in kinds.txt.
+// WriteTables saves the run step by step in steps.txt, box by box in boxes.txt, by machine in machines.txt, and its messages in kinds.txt.
 func (r *Report) WriteTables(dir string) error {
-	tables := map[string]func(io.Writer){"steps.txt": r.tabulateSteps, "boxes.txt": r.tabulateBoxes, "kinds.txt": r.tabulateKinds}
+	tables := map[string]func(io.Writer){
+		"steps.txt":    r.tabulateSteps,
+		"boxes.txt":    r.tabulateBoxes,
+		"machines.txt": r.tabulateMachines,
+		"kinds.txt":    r.tabulateKinds,
+	}
 	for name, write := range tables {
 		var text bytes.Buffer
 		table := tabwriter.NewWriter(&text, 0, 0, 1, ' ', tabwriter.AlignRight)
@@ -105,7 +82,7 @@ func (r *Report) SummariseOverTime(out io.Writer) {
 	}
 	var stages []string
 	for _, stage := range r.Stages {
-		stages = append(stages, fmt.Sprintf("%s %.0f/%.0f", stage.Name, stage.MedianS, stage.LongestS))
+		stages = append(stages, fmt.Sprintf("%s %s/%s", stage.Name, show(stage.Half), show(stage.Last)))
 	}
 	fmt.Fprintf(out, "Seconds on the median/slowest machine: %s\n\n", strings.Join(stages, "; "))
 }

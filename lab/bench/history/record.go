@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"harborline.example/tidewater/lab/bench/usage"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -117,8 +118,9 @@ type Timeline struct {
 
 // A Stage is how long one part of a run took, such as the preload.
 type Stage struct {
-	Name    string  `json:"name"`
-	Seconds float64 `json:"seconds"`
+	Name    string      `json:"name"`
+	Seconds float64     `json:"seconds"`
+	Split   usage.Split `json:"split,omitzero"`
 }
 
 // A Sample covers the time from FromMs to ToMs, which lies within one phase.
@@ -140,6 +142,8 @@ type Sample struct {
 	MachineBusy   float64 `json:"machine_busy"`
 	// MachineStolen is the part of that which a virtual machine's host gave to others.
 	MachineStolen float64 `json:"machine_stolen,omitempty"`
+	// Split divides the machine's time further.
+	Split usage.Split `json:"split,omitzero"`
 	// LinksCPUSeconds is the links' part of LabCPUSeconds, and RelayLateP99Ms how late they were.
 	LinksCPUSeconds float64 `json:"links_cpu_s"`
 	RelayLateP99Ms  float64 `json:"relay_late_p99_ms"`

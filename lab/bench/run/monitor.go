@@ -139,6 +139,7 @@ func (m *monitor) sample(phase string) history.Sample {
 		RelayLateP99Ms:  history.Ms(lateness.Since(m.lateness).P99),
 		MachineBusy:     math.Round(machine.BusySince(m.machine)*1000) / 1000,
 		MachineStolen:   math.Round(machine.StolenSince(m.machine)*1000) / 1000,
+		Split:           machine.SplitSince(m.machine),
 		FloorCopies:     held.FloorFiles,
 		FloorBytes:      held.FloorBytes,
 		OtherFiles:      held.OtherFiles,

@@ -27,6 +27,7 @@ import (
 	"harborline.example/tidewater/lab/bench/player"
 	"harborline.example/tidewater/lab/bench/span"
 	"harborline.example/tidewater/lab/bench/system"
+	"harborline.example/tidewater/lab/bench/usage"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -86,8 +87,9 @@ type session struct {
 	clients     *client.Clients
 	profilers   map[string]system.Profiler
 	timeline    history.Timeline
-	// stageBegan is when the last of the timeline's Stages ended.
-	stageBegan time.Time
+	// stageBegan is when the last of the timeline's Stages ended, and machineThen was read.
+	stageBegan  time.Time
+	machineThen usage.Machine
 
 	mu sync.Mutex
 	// acked has every acknowledged publish, the preload first.
@@ -98,11 +100,12 @@ type session struct {
 // One machine of several has no report, since its record can't be judged alone.
 func Run(ctx context.Context, o Options) (*figures.Report, error) {
 	began := time.Now()
+	machine := usage.ReadMachine()
 	w, err := span.LoadShare(o.Workload, o.Plan, o.Host)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Options: o, workload: w, catalogue: catalogue.New(), state: outage.NewState(w), stageBegan: began}
+	s := &session{Options: o, workload: w, catalogue: catalogue.New(), state: outage.NewState(w), stageBegan: began, machineThen: machine}
 	s.finished("loading")
 	s.clock, s.startAt = history.NewClock()
 	if s.spans() {
@@ -233,7 +236,9 @@ func (s *session) record(ctx context.Context) (err error) {
 func (s *session) finished(stage string) {
 	seconds := time.Since(s.stageBegan).Seconds()
 	s.stageBegan = time.Now()
-	s.timeline.Stages = append(s.timeline.Stages, history.Stage{Name: stage, Seconds: seconds})
+	machine := usage.ReadMachine()
+	s.timeline.Stages = append(s.timeline.Stages, history.Stage{Name: stage, Seconds: seconds, Split: machine.SplitSince(s.machineThen)})
+	s.machineThen = machine
 	s.say("%s took %.1f s", stage, seconds)
 }
 
