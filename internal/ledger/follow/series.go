@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -67,6 +69,13 @@ func (w *wantedSeries) noteRecord(rec *object.Record) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.newest[slot] = max(w.newest[slot], rec.Version)
+}
+
+// noteDrafts notes the records that some entries will probably make, so that those are passed on before they are synced.
+func (w *wantedSeries) noteDrafts(entries []chain.Entry) {
+	for draft := range catalog.Drafts(entries) {
+		w.noteRecord(draft)
+	}
 }
 
 // hasNews reports whether a series in a set has a record beyond a position.

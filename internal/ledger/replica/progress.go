@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
 )
@@ -37,11 +38,23 @@ type progressRecord struct {
 	Boot            [8]byte
 }
 
+func (r *progressRecord) reach(position object.Version) {
+	r.Written = max(r.Written, position)
+	r.Synced = max(r.Synced, position)
+}
+
 type progressFile struct {
 	mu     sync.Mutex
 	file   *os.File // nil if there is none
 	record progressRecord
 	birth  birth
+	// mayCarry is set while the record on the disk, or the slot that is not next, covers all that has been shown.
+	mayCarry bool
+	nextSlot int
+
+	// recordedAtStart is the position that the record had, which carriedAtStart may go beyond.
+	recordedAtStart object.Version
+	carriedAtStart  chain.Run
 }
 
 // openProgress reads the record for a replica of some origin, which is zero if the replica is empty.
@@ -65,6 +78,9 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 		f.record.Boot = p.bootMark()
 		f.record.Written = f.record.Synced
 	}
+	f.recordedAtStart = f.record.Written
+	f.carriedAtStart = furthestCarried(data, f.record.Origin)
+	f.record.reach(f.carriedAtStart.Head.Position)
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
 	f.birth.open(p.Path, rest, p.Boot != "" && !p.isThisBoot(found))
@@ -107,25 +123,25 @@ func (f *progressFile) read() progressRecord {
 
 // advance durably records a position. It never goes back, so a second start on an old disk knows what the first did.
 func (f *progressFile) advance(origin uint64, position object.Version) error {
-	return f.update(func() {
-		f.record.Origin = origin
-		f.record.Written = max(f.record.Written, position)
-		f.record.Synced = max(f.record.Synced, position)
-	})
-}
-
-func (f *progressFile) update(change func()) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	change()
+	err := f.writeRecordLocked(origin, position)
+	if err == nil && f.file != nil {
+		err = f.file.Sync()
+	}
+	f.mayCarry = err == nil && f.file != nil
+	return err
+}
+
+// writeRecordLocked is advance without the sync.
+func (f *progressFile) writeRecordLocked(origin uint64, position object.Version) error {
+	f.record.Origin = origin
+	f.record.reach(position)
 	if f.file == nil {
 		return nil
 	}
-	data := appendChecked(appendChecked(nil, f.record), f.birth.record())
-	if _, err := f.file.WriteAt(data, 0); err != nil {
-		return err
-	}
-	return f.file.Sync()
+	_, err := f.file.WriteAt(appendChecked(appendChecked(nil, f.record), f.birth.record()), 0)
+	return err
 }
 
 func (f *progressFile) close() error {
@@ -137,13 +153,16 @@ func (f *progressFile) close() error {
 
 // recordProgressLocked comes before anyone can be told of a position. A box that can't record it goes on without.
 func (r *Replica) recordProgressLocked(position object.Version) {
-	origin := r.Origin()
-	if position >= r.Noted() {
-		r.note.write(origin, position)
-	}
-	err := r.progress.advance(origin, position)
+	r.noteProgressLocked(position)
+	err := r.progress.advance(r.Origin(), position)
 	if err != nil && !r.isProgressFailing {
 		r.slog.Warn("can't record how far the ledger has got", "err", err)
 	}
 	r.isProgressFailing = err != nil
+}
+
+func (r *Replica) noteProgressLocked(position object.Version) {
+	if position >= r.Noted() {
+		r.note.write(r.Origin(), position)
+	}
 }
