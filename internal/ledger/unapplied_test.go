@@ -12,15 +12,16 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// Any of them may revoke the box that asks.
-func TestABoxPassesOnNoEntriesThatItHasYetToApply(t *testing.T) {
+// One of them may revoke the box that asks.
+func TestABoxPassesOnNoEntriesThatItHasYetToApplyIfOneIsARevocation(t *testing.T) {
 	type answer struct {
 		Run chain.Run `cbor:"2,keyasint"`
 	}
-	simulate(t, shape{sites: 4, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
+	simulate(t, shape{sites: 5, boxes: 1, trusted: func(site, _ int) bool { return site < 3 }}, func(n *network) {
 		const box = "s3-0"
-		n.kill(box)
+		n.kill(box, "s4-0")
 		n.fill([]roster.Box{n.status().Leader}, 16, 200, 10)
+		n.require(n.at(n.status().Leader).Revoke(n.Context(), "s4-0"))
 		asker := n.Add(roster.Member{Box: "asker", Site: "s3"})
 		defer n.Kill("asker")
 		n.start(box)

@@ -28,8 +28,8 @@ func (r *Replica) Heard() object.Version {
 	return r.Position()
 }
 
-// OnHeard sets the function that is shown entries just before Heard covers them, if that is before
-// they are synced. It must not block.
+// OnHeard sets the function that is shown entries which may be passed on before they are synced.
+// It must not block.
 func (r *Replica) OnHeard(hook func([]chain.Entry)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -38,10 +38,10 @@ func (r *Replica) OnHeard(hook func([]chain.Entry)) {
 
 // passOnLocked lets a run be passed on, until the result is called.
 func (r *Replica) passOnLocked(run chain.Run) (end func()) {
+	r.heard.Store(&heardRun{after: r.Position(), run: run})
 	if r.onHeard != nil {
 		r.onHeard(run.Entries)
 	}
-	r.heard.Store(&heardRun{after: r.Position(), run: run})
 	r.heardMore.Raise()
 	return func() { r.heard.Store(nil) }
 }
