@@ -150,6 +150,23 @@ func (tr *trial) flip(path string) {
 	}
 }
 
+// flipEveryBlock changes the first byte of each block of a pack, and so every copy in it, and one entry in each of its tables.
+func flipEveryBlock(path string) {
+	const blockBytes = 4096
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return // the box has no demand copy
+	}
+	defer file.Close()
+	b := []byte{0}
+	for at := int64(0); ; at += blockBytes {
+		if _, err := file.ReadAt(b, at); err != nil {
+			return
+		}
+		file.WriteAt([]byte{b[0] + 1}, at)
+	}
+}
+
 // rot is where a file goes bad: past the first chunk of a large one, so that an answer has begun by then.
 func rot(size int64) int64 { return size * 2 / 3 }
 
@@ -157,12 +174,7 @@ func rot(size int64) int64 { return size * 2 / 3 }
 func (tr *trial) corrupt(b *harness.Box, writes ...saved) {
 	tr.note("rot")
 	tr.audit.rot(b, writes, tr.flip)
-	filepath.WalkDir(filepath.Join(b.DataDir, "demand"), func(path string, entry os.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
-			tr.flip(path)
-		}
-		return nil
-	})
+	flipEveryBlock(filepath.Join(b.DataDir, "demand", "pack"))
 	for _, w := range writes {
 		tr.newClient(judge.Nothing).read(b, ask{name: w.Name, pinned: w.Version})
 	}

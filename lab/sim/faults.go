@@ -201,7 +201,7 @@ func (s *sim) cut(what string, side []*box, out, in bool, until time.Time) {
 func (s *sim) rot(b *box, random *rand.Rand) {
 	offset := random.Int()
 	s.fault("rot in demand copies", b.Box, 0)
-	b.disk.Rot("demand/", offset)
+	b.disk.RotBlocks("demand/")
 	if random.IntN(3) > 0 && s.noteDamage(b) {
 		s.fault("rot in floor copies", b.Box, 0)
 		b.disk.Rot("floor/", offset)

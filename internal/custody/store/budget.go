@@ -65,14 +65,26 @@ func (b *Budget) Fit(spare int64) (enough bool) {
 	defer b.mu.Unlock()
 	possible := b.usage.Floor + b.usage.Kept + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
+	b.makeWayLocked(0)
+	return possible >= b.usage.Floor+b.usage.Kept
+}
+
+// MakeWay has demand copies make way, as far as they can, until n bytes are free.
+func (b *Budget) MakeWay(n int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.makeWayLocked(n)
+}
+
+// makeWayLocked lets go of the lock meanwhile.
+func (b *Budget) makeWayLocked(n int64) {
 	reclaim := b.reclaim
-	need := min(-b.freeLocked(), b.usage.Demand)
+	need := min(n-b.freeLocked(), b.usage.Demand)
 	if need > 0 {
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()
 	}
-	return possible >= b.usage.Floor+b.usage.Kept
 }
 
 // OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it
@@ -146,10 +158,13 @@ func (b *Budget) ReserveDemand(n int64) bool {
 func (b *Budget) ReleaseFloor(n int64) { b.addFloor(-n) }
 
 // ReleaseDemand gives back bytes that ReserveDemand took.
-func (b *Budget) ReleaseDemand(n int64) {
+func (b *Budget) ReleaseDemand(n int64) { b.AddDemand(-n) }
+
+// AddDemand ignores the limit. It is for bytes that are on the disk already.
+func (b *Budget) AddDemand(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.usage.Demand -= n
+	b.usage.Demand += n
 }
 
 // Free is how many bytes nobody has reserved.

@@ -1,6 +1,11 @@
 package store
 
-import "io"
+import (
+	"io"
+	"os"
+
+	"harborline.example/tidewater/internal/sys/durable"
+)
 
 // A Disk is the little that the store asks of a filesystem. Paths are "folder/file".
 // Nothing survives a loss of power until the file's Sync and its folder's SyncDir have returned.
@@ -26,6 +31,18 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	Truncate(bytes int64) error
+}
+
+// SyncData is a file's Sync without its times. After writes that only replace bytes, that spares the file system a change of its own.
+func SyncData(file File) error {
+	switch f := file.(type) {
+	case watchedFile:
+		return f.sync(SyncData)
+	case *os.File:
+		return durable.SyncData(f)
+	}
+	return file.Sync()
 }
 
 // A Stamp changes when a file is written to. It doesn't when the medium decays.

@@ -189,11 +189,18 @@ func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func (f watchedFile) Sync() error {
+func (f watchedFile) Truncate(bytes int64) error {
+	defer f.watchdog.time(f.path)()
+	return f.File.Truncate(bytes)
+}
+
+func (f watchedFile) Sync() error { return f.sync(File.Sync) }
+
+func (f watchedFile) sync(how func(File) error) error {
 	f.watchdog.syncing <- struct{}{}
 	defer func() { <-f.watchdog.syncing }()
 	defer f.watchdog.time(f.path)()
-	return f.File.Sync()
+	return how(f.File)
 }
 
 // A pathReader reads a file by ReadFull, so that no step of it can hang.

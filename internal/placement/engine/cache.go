@@ -16,5 +16,5 @@ type Cache interface {
 	Put(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes) error
 	Drop(object.Piece) (room int64)
 	Freed() int64
-	Flush()
+	GiveBack(bytes int64)
 }

@@ -85,15 +85,15 @@ func (e *Engine) dissolveLocked(piece object.Piece, why string) int64 {
 // makeWay frees room for a floor copy or the ledger, whatever the demand copies are worth.
 func (e *Engine) makeWay(need int64) {
 	e.mu.Lock()
-	for need -= e.Cache.Freed(); need > 0; {
+	for lacking := need - e.Cache.Freed(); lacking > 0; {
 		poorest, ok := e.table.Poorest()
 		if !ok {
 			break
 		}
-		need -= e.dissolveLocked(poorest, "a floor copy needed its room")
+		lacking -= e.dissolveLocked(poorest, "a floor copy needed its room")
 	}
 	e.mu.Unlock()
-	e.Cache.Flush()
+	e.Cache.GiveBack(need)
 }
 
 // review has the table look over its entries, after so many reads. It reports whether the box has gone quiet.

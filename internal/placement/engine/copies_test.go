@@ -19,7 +19,7 @@ type countingCache struct {
 }
 
 func (c countingCache) Freed() int64                      { return 0 }
-func (c countingCache) Flush()                            {}
+func (c countingCache) GiveBack(int64)                    {}
 func (c countingCache) Held(object.Piece) object.ChunkSet { return 0 }
 
 func (c countingCache) Drop(p object.Piece) int64 {

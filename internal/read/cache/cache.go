@@ -1,18 +1,19 @@
 // Package cache keeps a box's demand copies, and reads whatever bytes the box has at hand.
 //
-// Chunks that arrive together for one piece share a file, so a copy can be partial and the budget is exact.
-// Files are synced late, so every chunk is verified when it is read, and a bad one is simply not held.
+// Their chunks share one file, the pack, and a copy can be partial.
+// The pack is synced late, so every chunk is verified when it is read, and a bad one is simply not held.
 // Adding and dropping copies touch only memory, and the disk follows behind. The cache decides nothing: placement does.
 package cache
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/cache/pack"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -29,44 +30,43 @@ type Cache struct {
 	memory    *memory
 	checksums *checksums
 
-	writing sync.Mutex    // held while files change
-	dirty   chan struct{} // signals that the disk is behind
-	urgent  chan struct{} // and that it is far behind
-	// unsynced has the paths of files that have been written.
-	unsynced   chan string
-	saveWanted chan struct{} // signals that there is a nextSaving
+	// writing is held while the pack changes. It is taken before mu.
+	writing     sync.Mutex
+	pack        *pack.Pack
+	flushTimer  *time.Timer
+	flushWanted chan struct{} // signals that a Flush can't wait for the timer
+	ticked      chan struct{} // signals each tick of memory's time
 
 	mu       sync.RWMutex
 	versions map[object.Version]*copyOf
-	// unwritten is held, but not yet in a file. doomed are the files of what has been dropped.
-	unwritten      map[chunkKey]buffer.Bytes
-	unwrittenBytes int
-	doomed         []string
-	// freed is the budget that dropped copies had. New copies may take it at once, since files are
-	// removed before others are written. What is left goes back to the budget once they have been.
-	freed int64
-	// nextSaving is nil unless a reader waits for one that has yet to begin. wasSaveSlow says that the last took over saveWait.
-	nextSaving  *saving
+	// heldBlocks are those of all that is held, written or not. reserved is what the budget is charged, in bytes.
+	heldBlocks int
+	reserved   int64
+	// What is held and not yet in the pack is in one of two batches. dropped may still be in the pack.
+	gathering, flushing batch
+	unwrittenBytes      int
+	dropped             []chunkKey
+	// syncedBatch is the number of the last that was flushed. wasSaveSlow says that the last that a reader waited for took over saveWait.
+	syncedBatch uint64
 	wasSaveSlow bool
+	isFlushDue  bool // whether flushTimer runs
 }
 
 // copyOf is what is held of one version.
 type copyOf struct {
 	pieces []cachedPiece // in order. Most versions have one, for which a map would take ten times the room
-	// hashesRoom is the budget that its ChunkHashes take, if they have a file of their own.
-	hashesRoom int32
+	// hashesBlocks are those of its ChunkHashes, if they are kept apart from its record.
+	hashesBlocks int
 	// root is that of the record that it was last put for. It is zero if all of it was found on the disk, and so is verified when it is read.
 	root object.Hash
-	// hasUnsaved is set from a Put until the next Save, and saving from then until that has been done.
-	hasUnsaved bool
-	saving     *saving
+	// lastBatch is the number of the last that had some of it.
+	lastBatch uint64
 }
 
 type cachedPiece struct {
-	index, room int32
-	held        object.ChunkSet
-	// files has, for each chunk, those that are in its file. It is empty until the file is about to be written.
-	files [object.PieceChunks]object.ChunkSet
+	index  int32
+	blocks uint16
+	held   object.ChunkSet
 }
 
 // find is where a piece is, or would go. c may be nil.
@@ -81,9 +81,10 @@ func (c *copyOf) find(index int) (at int, ok bool) {
 func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
 		disk: disk, budget: budget, floor: floor, memory: newMemory(), checksums: newChecksums(),
-		dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), unsynced: make(chan string, maxUnsyncedFiles),
-		versions: map[object.Version]*copyOf{}, unwritten: map[chunkKey]buffer.Bytes{}, saveWanted: make(chan struct{}, 1),
+		versions: map[object.Version]*copyOf{}, gathering: batch{number: 1, chunks: map[chunkKey]buffer.Bytes{}},
+		flushTimer: time.NewTimer(writeDelay), flushWanted: make(chan struct{}, 1), ticked: make(chan struct{}, 1),
 	}
+	c.flushTimer.Stop()
 	c.load()
 	return c
 }
@@ -111,7 +112,7 @@ func (c *Cache) Chunk(rec object.Record, index int, forReader bool) (buffer.Byte
 		found.chunk = c.demandChunk(rec, index, check)
 	}
 	if isHot {
-		c.memory.keep(chunkKey{rec.Version, index}, found)
+		c.memory.keep(keyOf(rec.Version, index), found)
 	}
 	return found.chunk, found.chunk.Data != nil
 }
@@ -120,17 +121,15 @@ func (c *Cache) Chunk(rec object.Record, index int, forReader bool) (buffer.Byte
 func (c *Cache) demandChunk(rec object.Record, index int, check store.Check) buffer.Bytes {
 	c.mu.RLock()
 	piece := c.pieceLocked(rec.PieceOf(index))
-	chunk := c.unwritten[chunkKey{rec.Version, index}].Hold()
+	chunk := c.unwrittenLocked(keyOf(rec.Version, index)).Hold()
 	c.mu.RUnlock()
 	if !piece.held.Has(index) {
 		return buffer.Bytes{}
 	}
 	var err error
 	if chunk.Data == nil {
-		file := piece.files[index%object.PieceChunks]
-		before := bits.OnesCount8(uint8(file & (object.Only(index) - 1)))
 		chunk = buffer.Get(int(rec.ChunkSpan(index).Length))
-		err = store.ReadFull(c.disk, piecePath(rec.PieceOf(index), file), chunk.Data, int64(before)*object.ChunkBytes)
+		err = c.pack.Read(keyOf(rec.Version, index), chunk.Data)
 	}
 	hashes, _ := c.ChunkHashes(rec)
 	if err != nil || !check(hashes, index, chunk.Data) {
@@ -143,7 +142,7 @@ func (c *Cache) demandChunk(rec object.Record, index int, check store.Check) buf
 // InMemory is a chunk that has just been put, with a reference, or for chunk -1 ChunkHashes that were lately used, which need none.
 // It never touches the disk, and may return no bytes.
 func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
-	key := chunkKey{rec.Version, index}
+	key := keyOf(rec.Version, index)
 	if index == hashesChunk {
 		if hashes, ok := rec.InlineChunkHashes(); ok {
 			return buffer.Bytes{Data: hashes}
@@ -157,7 +156,7 @@ func (c *Cache) InMemory(rec object.Record, index int) buffer.Bytes {
 	if c.isOtherLocked(rec) {
 		return buffer.Bytes{}
 	}
-	return c.unwritten[key].Hold()
+	return c.unwrittenLocked(key).Hold()
 }
 
 // isOtherLocked reports whether what is held under a record's number is known to be of another history.
@@ -191,11 +190,11 @@ func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
 		return nil, false
 	}
 	hashes := make(object.ChunkHashes, rec.Chunks()*object.HashBytes)
-	if store.ReadFull(c.disk, hashesPath(rec.Version), hashes, 0) != nil || !rec.Matches(hashes) {
+	if c.pack.Read(keyOf(rec.Version, hashesChunk), hashes) != nil || !rec.Matches(hashes) {
 		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new ChunkHashes.
-		for _, piece := range c.Pieces(rec.Version) {
-			c.Drop(piece)
-		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.dropVersionLocked(rec.Version)
 		return nil, false
 	}
 	c.NoteChunkHashes(rec, hashes)
@@ -204,7 +203,7 @@ func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
 
 // NoteChunkHashes remembers, for a while, the checked ChunkHashes of a version whose chunks are passing through.
 func (c *Cache) NoteChunkHashes(rec object.Record, hashes object.ChunkHashes) {
-	c.memory.keep(chunkKey{rec.Version, hashesChunk}, remembered{chunk: buffer.Bytes{Data: hashes}, root: rec.Root})
+	c.memory.keep(keyOf(rec.Version, hashesChunk), remembered{chunk: buffer.Bytes{Data: hashes}, root: rec.Root})
 }
 
 func (c *Cache) pieceLocked(p object.Piece) cachedPiece {
@@ -245,104 +244,97 @@ func (c *Cache) Pieces(v object.Version) (pieces []object.Piece) {
 func (c *Cache) Put(rec object.Record, index int, data buffer.Bytes, hashes object.ChunkHashes) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.isOtherLocked(rec) {
-		c.dropLocked(object.Piece{Version: rec.Version, Index: int(c.versions[rec.Version].pieces[0].index)})
+	if c.isOtherLocked(rec) {
+		c.dropVersionLocked(rec.Version)
 	}
 	if c.pieceLocked(rec.PieceOf(index)).held.Has(index) {
 		return nil
 	}
-	// An overdrawn budget is waiting for dropped files to go, and their room is spoken for.
+	// An overdrawn budget is waiting for the pack to shrink, and the freed room is spoken for.
 	if c.unwrittenBytes > maxUnwrittenBytes || c.budget.Overdrawn() {
 		return errBehind
 	}
-	room := c.budget.Footprint(int64(len(data.Data)))
-	hashesRoom := int64(0)
-	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.hashesRoom == 0) {
-		hashesRoom = c.budget.Footprint(int64(len(hashes)))
+	blocks := pack.Blocks(len(data.Data))
+	hashesBlocks := 0
+	if held := c.versions[rec.Version]; rec.Chunks() > 1 && (held == nil || held.hashesBlocks == 0) {
+		hashesBlocks = pack.Blocks(len(hashes))
 	}
-	reused := min(c.freed, room+hashesRoom)
-	if !c.budget.ReserveDemand(room + hashesRoom - reused) {
-		return store.ErrBudgetFull
+	if err := c.reserveLocked(blocks + hashesBlocks); err != nil {
+		return err
 	}
-	c.freed -= reused
-	held, _ := c.noteLocked(rec.PieceOf(index), object.Only(index), room)
+	held := c.noteLocked(keyOf(rec.Version, index), blocks)
 	held.root = rec.Root
-	held.hasUnsaved = true
-	c.writeLaterLocked(chunkKey{rec.Version, index}, data)
-	if hashesRoom > 0 {
-		held.hashesRoom = int32(hashesRoom)
-		c.writeLaterLocked(chunkKey{rec.Version, hashesChunk}, buffer.Bytes{Data: hashes})
+	held.lastBatch = c.gathering.number
+	c.writeLaterLocked(keyOf(rec.Version, index), data)
+	if hashesBlocks > 0 {
+		c.noteLocked(keyOf(rec.Version, hashesChunk), hashesBlocks)
+		c.writeLaterLocked(keyOf(rec.Version, hashesChunk), buffer.Bytes{Data: hashes})
 	}
 	return nil
 }
 
-// noteLocked enters chunks in the index.
-func (c *Cache) noteLocked(p object.Piece, chunks object.ChunkSet, room int64) (*copyOf, *cachedPiece) {
-	held := c.versions[p.Version]
+// noteLocked enters a chunk, or ChunkHashes, in the index.
+func (c *Cache) noteLocked(key chunkKey, blocks int) *copyOf {
+	held := c.versions[key.Version]
 	if held == nil {
 		held = new(copyOf)
-		c.versions[p.Version] = held
+		c.versions[key.Version] = held
 	}
-	at, ok := held.find(p.Index)
+	c.heldBlocks += blocks
+	if key.Chunk == hashesChunk {
+		held.hashesBlocks = blocks
+		return held
+	}
+	index := key.Chunk / object.PieceChunks
+	at, ok := held.find(index)
 	if !ok {
-		held.pieces = slices.Insert(held.pieces, at, cachedPiece{index: int32(p.Index)})
+		held.pieces = slices.Insert(held.pieces, at, cachedPiece{index: int32(index)})
 	}
-	piece := &held.pieces[at]
-	piece.held = piece.held | chunks
-	piece.room += int32(room)
-	return held, piece
+	held.pieces[at].held |= object.Only(key.Chunk)
+	held.pieces[at].blocks += uint16(blocks)
+	return held
 }
 
-// Drop gives up what is held of a piece, and returns the room that this frees. The budget has it back after the next Flush.
+// Drop gives up what is held of a piece, and returns the room that this frees. Another copy may take that at once.
 func (c *Cache) Drop(p object.Piece) (room int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.dropLocked(p)
+	before := c.freedLocked()
+	c.dropLocked(p)
+	return c.freedLocked() - before
 }
 
-func (c *Cache) dropLocked(p object.Piece) (room int64) {
+func (c *Cache) dropLocked(p object.Piece) {
 	held := c.versions[p.Version]
 	at, ok := held.find(p.Index)
 	if !ok {
-		return 0
+		return
 	}
 	piece := held.pieces[at]
-	for i, file := range piece.files {
-		c.forgetLocked(chunkKey{p.Version, p.Index*object.PieceChunks + i})
-		if file != 0 && bits.TrailingZeros8(uint8(file)) == i {
-			c.doomed = append(c.doomed, piecePath(p, file))
-		}
+	for i := range object.PieceChunks {
+		c.forgetLocked(keyOf(p.Version, p.Index*object.PieceChunks+i))
 	}
-	room = int64(piece.room)
+	c.heldBlocks -= int(piece.blocks)
 	held.pieces = slices.Delete(held.pieces, at, at+1)
 	if len(held.pieces) == 0 {
 		delete(c.versions, p.Version)
-		if held.hashesRoom > 0 {
-			c.forgetLocked(chunkKey{p.Version, hashesChunk})
-			c.doomed = append(c.doomed, hashesPath(p.Version))
-			room += int64(held.hashesRoom)
+		c.heldBlocks -= held.hashesBlocks
+		if held.hashesBlocks > 0 {
+			c.forgetLocked(keyOf(p.Version, hashesChunk))
 		}
 	}
-	c.freed += room
-	signal(c.dirty)
-	return room
+	c.flushLaterLocked()
 }
 
-// Freed is the room that Drop has freed and the next Flush will give back.
-func (c *Cache) Freed() int64 {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.freed
+func (c *Cache) dropVersionLocked(v object.Version) {
+	for c.versions[v] != nil {
+		c.dropLocked(object.Piece{Version: v, Index: int(c.versions[v].pieces[0].index)})
+	}
 }
 
 func (c *Cache) forgetLocked(key chunkKey) {
 	c.memory.forget(key)
-	c.removeUnwrittenLocked(key)
-}
-
-func (c *Cache) removeUnwrittenLocked(key chunkKey) {
-	data := c.unwritten[key]
-	delete(c.unwritten, key)
-	c.unwrittenBytes -= len(data.Data)
-	data.Release()
+	c.removeUnwrittenLocked(&c.gathering, key)
+	c.removeUnwrittenLocked(&c.flushing, key)
+	c.dropped = append(c.dropped, key)
 }

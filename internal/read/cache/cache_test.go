@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/cache/pack"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -41,6 +42,34 @@ func open(t *testing.T, dir string, limit int64) (*Cache, *store.Budget) {
 	return Open(storetest.Dir(t, dir), budget, floor), budget
 }
 
+func start(t *testing.T, medium *storetest.Disk, limit int64) (*Cache, *store.Budget) {
+	disk := medium.Mount()
+	budget := store.NewBudget(limit)
+	floor, err := store.OpenFloor(disk, budget)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Open(disk, budget, floor), budget
+}
+
+func put(t *testing.T, c *Cache, v version) {
+	t.Helper()
+	for i, chunk := range v.chunks {
+		if err := c.Put(v.Record, i, buffer.Bytes{Data: chunk}, v.hashes); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func canRead(c *Cache, v version) bool {
+	for i, want := range v.chunks {
+		if got, _ := c.Chunk(v.Record, i, false); !bytes.Equal(got.Data, want) {
+			return false
+		}
+	}
+	return true
+}
+
 func onDisk(dir string) (total int64) {
 	files, _ := filepath.Glob(dir + "/demand/*")
 	for _, path := range files {
@@ -48,6 +77,31 @@ func onDisk(dir string) (total int64) {
 		total += info.Size()
 	}
 	return total
+}
+
+func roomOfHeld(c *Cache, versions []version) int64 {
+	blocks := 0
+	for _, v := range versions {
+		for i, chunk := range v.chunks {
+			if c.Has(v.Record, i) {
+				blocks += pack.Blocks(len(chunk))
+			}
+		}
+		if len(v.chunks) > 1 && len(c.Pieces(v.Version)) > 0 {
+			blocks += pack.Blocks(len(v.hashes))
+		}
+	}
+	return pack.Room(blocks)
+}
+
+// offsetOf finds some bytes in a file.
+func offsetOf(t *testing.T, path string, data []byte) int {
+	file, err := os.ReadFile(path)
+	offset := bytes.Index(file, data)
+	if offset < 0 {
+		t.Fatalf("%s lacks the bytes: %v", path, err)
+	}
+	return offset
 }
 
 func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testing.T) {
@@ -70,8 +124,11 @@ func TestWhateverIsPutDroppedAndRestartedReadsRightAndKeepsToTheBudget(t *testin
 			c.Drop(v.PieceOf(chunk))
 		case op < 70:
 			c.Flush()
-			if budget.Usage().Demand != onDisk(dir) {
-				t.Fatalf("%d bytes are reserved, and %d are on the disk", budget.Usage().Demand, onDisk(dir))
+			if op > 65 {
+				c.GiveBack(limit)
+				if want := roomOfHeld(c, versions); budget.Usage().Demand != want {
+					t.Fatalf("%d bytes are reserved, and what is held needs %d", budget.Usage().Demand, want)
+				}
 			}
 			if op == 60 {
 				c, budget = open(t, dir, limit)
@@ -101,9 +158,8 @@ func TestRottenHashesCondemnTheCopyAndItCanBeFetchedAgain(t *testing.T) {
 	}
 	c, _ := open(t, dir, 1e6)
 	fill(c)
-	if err := os.WriteFile(filepath.Join(dir, hashesPath(1)), make([]byte, len(v.hashes)), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	path := filepath.Join(dir, packPath)
+	flip(t, path, offsetOf(t, path, v.hashes), 1)
 	c, _ = open(t, dir, 1e6)
 	if _, ok := c.Chunk(v.Record, 0, false); ok || c.Has(v.Record, 8) {
 		t.Error("what can't be verified is still held")
@@ -126,6 +182,7 @@ func TestAChunkThatGoesBadBeforeItIsWrittenIsNeverServed(t *testing.T) {
 	v.chunks[0][0]++
 	_, served := c.Chunk(v.Record, 0, true)
 	c.Flush()
+	c.GiveBack(c.Freed())
 	if served || budget.Usage().Demand != 0 {
 		t.Errorf("served: %t, and the budget says %+v", served, budget.Usage())
 	}
@@ -150,6 +207,8 @@ func TestAChunkStaysRightForItsReaderWhileItIsWrittenEvictedAndDropped(t *testin
 				c.Flush()
 			case 1:
 				c.Drop(v.PieceOf(index))
+			case 2:
+				c.GiveBack(c.Freed())
 			}
 			other := buffer.Get(object.ChunkBytes)
 			clear(other.Data)

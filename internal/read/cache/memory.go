@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/cache/pack"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -24,10 +25,9 @@ const (
 	hotTicks = 2
 )
 
-type chunkKey struct {
-	version object.Version
-	index   int
-}
+type chunkKey = pack.Key
+
+func keyOf(v object.Version, chunk int) chunkKey { return chunkKey{Version: v, Chunk: chunk} }
 
 // memory keeps verified chunks that are read often, to spare their reads the disk and the check.
 // All of them are also on the disk, so they need no place in its budget.
@@ -81,7 +81,7 @@ func (c *Cache) MemoryBytes() int64 {
 
 // chunk finds a chunk, and gives the caller a reference.
 func (m *memory) chunk(rec *object.Record, index int) buffer.Bytes {
-	key := chunkKey{rec.Version, index}
+	key := keyOf(rec.Version, index)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r, ok := m.chunks.Peek(key)

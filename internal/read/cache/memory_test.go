@@ -35,7 +35,7 @@ func withDemandCopy(t *testing.T, v *version) (*Cache, string) {
 		t.Fatal(err)
 	}
 	c.Flush()
-	return c, filepath.Join(dir, piecePath(v.PieceOf(0), object.Only(0)))
+	return c, filepath.Join(dir, packPath)
 }
 
 // flip changes some bits of a file.
@@ -109,7 +109,7 @@ func TestAChunkThatRotsAfterPassingItsHashIsNotServed(t *testing.T) {
 		v := newVersion(1, 5000)
 		c, path := with(t, &v)
 		readWhole(t, c, v, 1)
-		flip(t, path, 4321, 1)
+		flip(t, path, offsetOf(t, path, v.chunks[0])+4321, 1)
 		if _, served := c.Chunk(v.Record, 0, true); served || c.Has(v.Record, 0) {
 			t.Errorf("a rotten %s copy was served, or still counts", kind)
 		}
@@ -152,7 +152,7 @@ func TestRotIsFoundInAFloorCopyThatMemoryStandsInFor(t *testing.T) {
 func TestNoRecheckIsLateHoweverManyChunksAreHot(t *testing.T) {
 	c, _ := open(t, t.TempDir(), 1<<20)
 	for v := range object.Version(2 * promptRechecks * latestRecheckTicks) {
-		c.memory.keep(chunkKey{version: v}, remembered{chunk: buffer.Get(1), ofFloor: true})
+		c.memory.keep(keyOf(v, 0), remembered{chunk: buffer.Get(1), ofFloor: true})
 		c.memory.chunk(&object.Record{Version: v}, 0)
 	}
 	for range latestRecheckTicks {

@@ -27,6 +27,7 @@ type recheck struct {
 // tend keeps memory's time until ctx ends.
 func (c *Cache) tend(ctx context.Context) {
 	for sleep.Tick(ctx, tickEvery) {
+		signal(c.ticked)
 		c.tick(ctx)
 	}
 }
@@ -41,7 +42,7 @@ func (c *Cache) tick(ctx context.Context) {
 		chunk, err := c.floor.CheckedChunk(*r.record, r.index, c.checksums.recheck) // the store itself reports rot
 		chunk.Release()
 		if err != nil {
-			c.memory.forget(chunkKey{r.record.Version, r.index})
+			c.memory.forget(keyOf(r.record.Version, r.index))
 		}
 	}
 }
@@ -56,7 +57,7 @@ func (m *memory) nextRecheck(early bool) (next recheck, ok bool) {
 	next = m.rechecks[0]
 	m.rechecks[0] = recheck{}
 	m.rechecks = m.rechecks[1:]
-	if r, held := m.chunks.Peek(chunkKey{next.record.Version, next.index}); held {
+	if r, held := m.chunks.Peek(keyOf(next.record.Version, next.index)); held {
 		r.awaitsRecheck = false
 	}
 	return next, true

@@ -113,14 +113,16 @@ func TestRottenCopiesAreNeverServed(t *testing.T) {
 		r.get("c0", clip.Name)
 		r.held("c", clip)
 		time.Sleep(2 * time.Second) // a demand copy reaches the disk a moment after it is held
-		if files, _ := filepath.Glob(r.boxes["c0"].dir + "/demand/*"); len(files) < clip.Pieces() {
-			t.Fatalf("only %d files are there to rot", len(files))
+		if data, err := os.ReadFile(r.boxes["c0"].dir + "/demand/pack"); int64(len(data)) < clip.Size {
+			t.Fatalf("only %d bytes are there to rot: %v", len(data), err)
 		}
 		for _, at := range []roster.Box{"b0", "c0"} {
 			files, _ := filepath.Glob(r.boxes[at].dir + "/*/*")
 			for _, path := range files {
 				data, _ := os.ReadFile(path)
-				data[len(data)/2] ^= 1
+				for at := 0; at < len(data); at += object.BlockBytes {
+					data[at] ^= 1
+				}
 				if err := os.WriteFile(path, data, 0o600); err != nil {
 					t.Fatal(err)
 				}

@@ -72,7 +72,7 @@ func TestABoxStartsWhicheverOfItsFilesIsDamaged(t *testing.T) {
 	n := harness.Start(t, 2, 2)
 	o := n.Boxes[0].Publish("menus/today", []byte("chowder"))
 	b := n.Boxes[3]
-	for i, name := range []string{"label.json", "ledger/catalog.db", "ledger/log", "staging", "demand", "floor"} {
+	for i, name := range []string{"label.json", "ledger/catalog.db", "ledger/log", "staging", "demand/pack", "demand", "floor"} {
 		b.Kill()
 		harness.Must(t, []func(string) error{folder, folder, loop}[min(i, 2)](filepath.Join(b.DataDir, name)))
 		b.Start()

@@ -1,6 +1,7 @@
 package disks
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -37,6 +38,35 @@ func TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted(t *testing.T
 	startInAnotherBoot(t, b)
 	b.AwaitReady()
 	harness.Must(t, b.Get(secret.Name).Has(http.StatusNotFound))
+}
+
+func TestABoxThatLosesPowerInACutStillServesTheVersionsThatItHadJustServed(t *testing.T) {
+	t.Parallel()
+	n, b, disk := onSmallDisk(t)
+	n.Site(b.Site)[0].Kill() // so that the box keeps every copy for its site
+	var served []harness.Object
+	for round := range 3 {
+		served = nil
+		for i, size := range []int{10, 5000, 70_000, 900_000, 10, 5000, 70_000, 900_000} {
+			name := fmt.Sprint("boards/", i)
+			served = append(served, n.Boxes[0].Publish(name, harness.Noise(fmt.Sprint(name, round), size)))
+		}
+		for _, o := range served {
+			harness.AwaitVisible(t, []*harness.Box{b}, o, time.Now())
+		}
+	}
+
+	b.Kill()
+	disk.LosePower()
+	n.Cut(b.Site)
+	startInAnotherBoot(t, b)
+	b.AwaitReady()
+	for _, o := range served {
+		harness.Must(t, b.Get(o.Name).Is(o))
+	}
+	if shows(b, `disk_used_bytes{kind="demand"} 0`) == nil {
+		t.Error("none was a demand copy")
+	}
 }
 
 func TestABoxWhoseFilesArePutBackServesNoDeletedNameAfterARebootInACut(t *testing.T) {

@@ -1,12 +1,11 @@
 package world
 
 import (
-	"bytes"
-	"hash/maphash"
 	"io"
 	"io/fs"
 	"strings"
 	"sync"
+	"unique"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/lab/scale/machine"
@@ -18,20 +17,20 @@ const floorFolder = "floor/"
 type disk struct {
 	box      *box
 	promises *promises
-	contents *contents
 
 	mu     sync.Mutex
 	files  map[string]*file
 	writes int64
 }
 
-func newDisk(b *box, p *promises, c *contents) *disk {
-	return &disk{box: b, promises: p, contents: c, files: map[string]*file{}}
+func newDisk(b *box, p *promises) *disk {
+	return &disk{box: b, promises: p, files: map[string]*file{}}
 }
 
-// preload puts a floor copy on the disk. It shares data's memory.
+// preload puts a floor copy on the disk.
 func (d *disk) preload(path string, data []byte) {
-	d.files[path] = &file{disk: d, data: data, shared: true}
+	d.files[path] = &file{disk: d}
+	d.files[path].put(data, 0)
 	d.promises.copyMade(d.box, path)
 }
 
@@ -75,7 +74,7 @@ func (d *disk) Stat(path string) (store.Stamp, error) {
 	if f == nil {
 		return store.Stamp{}, fs.ErrNotExist
 	}
-	return store.Stamp{Bytes: int64(len(f.data)), ModifiedUnixNs: f.modified}, nil
+	return store.Stamp{Bytes: f.bytes, ModifiedUnixNs: f.modified}, nil
 }
 
 func (d *disk) Rename(from, to string) error {
@@ -107,16 +106,26 @@ func (d *disk) Remove(path string) error {
 
 // A file's fields are guarded by its disk's lock.
 type file struct {
-	disk     *disk
-	data     []byte
-	shared   bool // data is other files' too
+	disk *disk
+	// blocks are kept once, however many disks have them. What one lacks of blockBytes is zeros.
+	blocks   []unique.Handle[string]
+	bytes    int64
 	modified int64
 }
+
+const blockBytes = store.BlockBytes
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	n := copy(p, f.data[min(offset, int64(len(f.data))):])
+	n := int(min(int64(len(p)), max(f.bytes-offset, 0)))
+	clear(p[:n])
+	for done := 0; done < n; {
+		at := int(offset) + done
+		block := f.blocks[at/blockBytes].Value()
+		copy(p[done:n], block[min(at%blockBytes, len(block)):])
+		done += blockBytes - at%blockBytes
+	}
 	if n < len(p) {
 		return n, io.EOF
 	}
@@ -126,40 +135,42 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	if f.shared {
-		f.data = bytes.Clone(f.data)
-		f.shared = false
-	}
-	f.data = append(f.data, make([]byte, max(0, int(offset)+len(p)-len(f.data)))...)
+	f.put(p, offset)
 	f.disk.writes++
 	f.modified = f.disk.writes
-	return copy(f.data[offset:], p), nil
+	return len(p), nil
 }
 
-func (*file) Sync() error { return nil }
+func (f *file) put(p []byte, offset int64) {
+	f.resize(max(f.bytes, offset+int64(len(p))))
+	for done := 0; done < len(p); {
+		at := int(offset) + done
+		var block [blockBytes]byte
+		kept := copy(block[:], f.blocks[at/blockBytes].Value())
+		n := copy(block[at%blockBytes:], p[done:])
+		f.blocks[at/blockBytes] = unique.Make(string(block[:max(kept, at%blockBytes+n)]))
+		done += n
+	}
+}
 
-func (f *file) Close() error {
+func (f *file) resize(length int64) {
+	blocks := int((length + blockBytes - 1) / blockBytes)
+	for len(f.blocks) < blocks {
+		f.blocks = append(f.blocks, unique.Make(""))
+	}
+	f.blocks = f.blocks[:blocks]
+	f.bytes = length
+}
+
+// Truncate is only ever given whole blocks.
+func (f *file) Truncate(length int64) error {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
-	if !f.shared {
-		f.data = f.disk.contents.share(f.data)
-		f.shared = true
-	}
+	f.resize(length)
 	return nil
 }
 
-// contents keeps one copy of any bytes, however many disks have them.
-type contents struct {
-	seed   maphash.Seed
-	byHash sync.Map
-}
-
-func (c *contents) share(data []byte) []byte {
-	kept, _ := c.byHash.LoadOrStore(maphash.Bytes(c.seed, data), data)
-	if !bytes.Equal(kept.([]byte), data) {
-		return data
-	}
-	return kept.([]byte)
-}
+func (*file) Sync() error  { return nil }
+func (*file) Close() error { return nil }
 
 func (d *disk) Edit(path string) (store.File, error) { return d.Open(path) }

@@ -40,7 +40,7 @@ func (w *world) endTargetFaults([]*box) { w.heal(w.neighbourhood()) }
 // wipe empties the disk of a box that is down. It keeps its credentials.
 func (w *world) wipe(b *box) {
 	w.must(os.RemoveAll(b.ledgerDir()))
-	b.disk = newDisk(b, w.promises, &w.contents)
+	b.disk = newDisk(b, w.promises)
 	w.promises.diskLost(b)
 }
 

@@ -63,7 +63,7 @@ func (w *world) layOut() error {
 				DiskBytes: int64(diskObjects * meanObjectBytes),
 			}
 			b.host = net.AddHost(b.Addr, here.Site, s.BoxMbit/w.Narrower, b.machine)
-			b.disk = newDisk(b, w.promises, &w.contents)
+			b.disk = newDisk(b, w.promises)
 			here.boxes = append(here.boxes, b)
 			w.boxes = append(w.boxes, b)
 		}

@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -61,7 +60,6 @@ type world struct {
 	objects    []*named
 	pool       pool
 
-	contents      contents
 	promises      *promises
 	tally         tally
 	load          atomic.Pointer[load]
@@ -97,7 +95,6 @@ func Run(o Options) error {
 	}
 	defer os.RemoveAll(dir)
 	w := &world{Options: o, scenario: s, dir: dir, pool: newPool(), objects: newObjects(o.Boxes * o.ObjectsPerBox)}
-	w.contents.seed = maphash.MakeSeed()
 	w.promises = newPromises(func() time.Duration { return time.Since(w.began) })
 
 	// Simulated goroutines can't use the profiler, or the real clock.

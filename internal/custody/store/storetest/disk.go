@@ -151,6 +151,21 @@ func (d *Disk) Rot(prefix string, offset int) {
 	}
 }
 
+// RotBlocks is Rot for the first byte of every block.
+func (d *Disk) RotBlocks(prefix string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, n := range d.files {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		for at := 0; at < len(n.bytes); at += store.BlockBytes {
+			n.bytes[at] ^= 1
+		}
+		n.synced = slices.Clone(n.bytes)
+	}
+}
+
 // Delete removes each file with the prefix, behind the store's back.
 func (d *Disk) Delete(prefix string) {
 	d.mu.Lock()
@@ -338,6 +353,14 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 		return nil
 	})
 	return n, err
+}
+
+func (f *file) Truncate(bytes int64) error {
+	return f.mount.do("truncate", f.path, func() error {
+		kept := f.inode.bytes[:min(int(bytes), len(f.inode.bytes))]
+		f.inode.bytes = append(kept, make([]byte, int(bytes)-len(kept))...)
+		return nil
+	})
 }
 
 func (f *file) Sync() error {

@@ -1,0 +1,162 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/sys/buffer"
+)
+
+const smallDisk = 4 << 20
+
+// withAFullDisk plays a scenario on a running cache whose budget is full of copies, and whose oldest copies make way.
+func withAFullDisk(t *testing.T, play func(c *Cache, budget *store.Budget, medium *storetest.Disk, held []version)) {
+	synctest.Test(t, func(t *testing.T) {
+		medium := storetest.New(2 * smallDisk)
+		c, budget := start(t, medium, smallDisk)
+		var held []version
+		for {
+			v := newVersion(len(held)+1, 30_000)
+			if errors.Is(c.Put(v.Record, 0, buffer.Bytes{Data: v.chunks[0]}, v.hashes), store.ErrBudgetFull) {
+				break
+			}
+			held = append(held, v)
+		}
+		budget.OnPressure(func(need int64) {
+			for i := 0; i < len(held) && c.Freed() < need; i++ {
+				c.Drop(held[i].PieceOf(0))
+			}
+			c.GiveBack(need)
+		})
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Run(ctx)
+		time.Sleep(2 * writeDelay)
+		play(c, budget, medium, held)
+	})
+}
+
+func TestOnlyTheDroppedCopiesMakeWayForTheFloorWhereverTheyAreInThePack(t *testing.T) {
+	withAFullDisk(t, func(c *Cache, budget *store.Budget, medium *storetest.Disk, held []version) {
+		if err := budget.ReserveFloor(smallDisk / 2); err != nil {
+			t.Fatal(err)
+		}
+		if medium.Used() > smallDisk/2 {
+			t.Errorf("%d bytes are still on the disk", medium.Used())
+		}
+		medium.LosePower(false)
+		c, _ = start(t, medium.Clone(), smallDisk)
+		for _, v := range held[len(held)*6/10:] {
+			if !canRead(c, v) {
+				t.Fatalf("version %d of %d is gone", v.Version, len(held))
+			}
+		}
+	})
+}
+
+func TestSmallFloorCopiesOnAFullDiskWaitForNoSync(t *testing.T) {
+	withAFullDisk(t, func(_ *Cache, budget *store.Budget, medium *storetest.Disk, _ []version) {
+		medium.Before(func(string, string) { time.Sleep(time.Millisecond) })
+		for range 50 {
+			began := time.Now()
+			if err := budget.ReserveFloor(10_000); err != nil || time.Since(began) > 0 {
+				t.Fatalf("a reservation took %v, and gave %v", time.Since(began), err)
+			}
+			time.Sleep(2 * tickEvery)
+		}
+		medium.Before(nil)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestTheRoomOfDissolvedCopiesIsGivenBackUnaskedOnceTheDiskTakesChanges(t *testing.T) {
+	withAFullDisk(t, func(c *Cache, budget *store.Budget, medium *storetest.Disk, held []version) {
+		medium.RefuseChanges(syscall.EROFS)
+		for _, v := range held {
+			c.Drop(v.PieceOf(0))
+		}
+		time.Sleep(3 * writeDelay)
+		if budget.Usage().Demand < medium.Used() {
+			t.Errorf("%d bytes are reserved, and %d are on the disk", budget.Usage().Demand, medium.Used())
+		}
+		medium.RefuseChanges(nil)
+		time.Sleep(3 * writeDelay)
+		if budget.Usage().Demand != 0 || medium.Used() != 0 {
+			t.Errorf("%d bytes are reserved, and %d are on the disk", budget.Usage().Demand, medium.Used())
+		}
+	})
+}
+
+func TestAFailedWriteCostsOnlyItsOwnCopy(t *testing.T) {
+	for _, failure := range []error{syscall.ENOSPC, syscall.EIO, syscall.EROFS} {
+		medium := storetest.New(smallDisk)
+		c, _ := start(t, medium, smallDisk)
+		before, during, after := newVersion(1, 300_000), newVersion(2, 300_000), newVersion(3, 300_000)
+		put(t, c, before)
+		c.Flush()
+		medium.RefuseChanges(failure)
+		put(t, c, during)
+		c.Flush()
+		medium.RefuseChanges(nil)
+		put(t, c, after)
+		c.Flush()
+		if c.Has(during.Record, 0) {
+			t.Errorf("after %v, what was not written still counts", failure)
+		}
+		medium.LosePower(false)
+		if c, _ = start(t, medium, smallDisk); !canRead(c, before) || !canRead(c, after) {
+			t.Errorf("%v cost another copy", failure)
+		}
+	}
+}
+
+func TestABoxWhoseBudgetWasLoweredStartsWithinItAndKeepsWhatFits(t *testing.T) {
+	withAFullDisk(t, func(_ *Cache, _ *store.Budget, medium *storetest.Disk, held []version) {
+		medium = medium.Clone()
+		c, budget := start(t, medium, smallDisk/2)
+		kept := 0
+		for _, v := range held {
+			if canRead(c, v) {
+				kept++
+			}
+		}
+		if budget.Overdrawn() || medium.Used() > budget.Usage().Demand || kept < len(held)*45/100 {
+			t.Errorf("%d of %d copies are kept in %d bytes, and the budget says %+v", kept, len(held), medium.Used(), budget.Usage())
+		}
+	})
+}
+
+func TestCopiesAreKeptAgainAfterThePackIsTakenAwayOrReplaced(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"removed":            os.Remove,
+		"its folder removed": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		"emptied":            func(path string) error { return os.Truncate(path, 0) },
+		"made a folder":      func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o755)) },
+	} {
+		dir := t.TempDir()
+		c, _ := open(t, dir, smallDisk)
+		before, after := newVersion(1, 100_000), newVersion(2, 100_000)
+		put(t, c, before)
+		c.Flush()
+		c.closePack()
+		if err := damage(filepath.Join(dir, packPath)); err != nil {
+			t.Fatal(err)
+		}
+		put(t, c, after)
+		c.Flush()
+		if _, ok := c.Chunk(before.Record, 0, true); ok {
+			t.Errorf("with the pack %s, something was served", name)
+		}
+		if c, _ = open(t, dir, smallDisk); !canRead(c, after) {
+			t.Errorf("with the pack %s, a new copy was not kept", name)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
+)
+
+const (
+	// writeDelay gathers chunks to be written and synced together.
+	writeDelay = time.Second
+	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
+	gatheredBytes     = 1 << 20
+	maxUnwrittenBytes = 16 << 20
+)
+
+// A batch is the chunks that are written and synced together. Its fields are guarded by the Cache's mu.
+type batch struct {
+	number uint64
+	chunks map[chunkKey]buffer.Bytes
+	// saved is nil until a reader waits for the batch. It ends when that is synced, or saveWait later.
+	saved  context.Context
+	finish context.CancelFunc
+}
+
+func (c *Cache) writeLaterLocked(key chunkKey, data buffer.Bytes) {
+	c.gathering.chunks[key] = data.Hold()
+	c.unwrittenBytes += len(data.Data)
+	c.flushLaterLocked()
+	if c.unwrittenBytes > gatheredBytes {
+		signal(c.flushWanted)
+	}
+}
+
+func (c *Cache) flushLaterLocked() {
+	if !c.isFlushDue {
+		c.isFlushDue = true
+		c.flushTimer.Reset(writeDelay)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// unwrittenLocked is a chunk that is held, and has yet to be written, or else is empty. It gives no reference.
+func (c *Cache) unwrittenLocked(key chunkKey) buffer.Bytes {
+	if data, ok := c.gathering.chunks[key]; ok {
+		return data
+	}
+	return c.flushing.chunks[key]
+}
+
+func (c *Cache) removeUnwrittenLocked(from *batch, key chunkKey) {
+	data := from.chunks[key]
+	delete(from.chunks, key)
+	c.unwrittenBytes -= len(data.Data)
+	data.Release()
+}
+
+// Run keeps the disk and memory up to date until ctx ends, and then writes what is left.
+func (c *Cache) Run(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	defer c.closePack()
+	defer c.Flush()
+	tending.Go(func() { c.tend(ctx) })
+	for {
+		select {
+		case <-c.flushTimer.C:
+		case <-c.flushWanted:
+		case <-c.ticked:
+			c.closePack()
+			c.keepHeadroom()
+			continue
+		case <-ctx.Done():
+			return
+		}
+		c.Flush()
+		c.tidy()
+	}
+}
+
+func (c *Cache) closePack() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.pack.Close()
+}
+
+// Flush writes and syncs what has been put and dropped so far. A chunk that can't be written is dropped.
+func (c *Cache) Flush() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.mu.Lock()
+	deleteDropped := c.takeDroppedLocked()
+	c.flushing = c.gathering
+	c.gathering = batch{number: c.flushing.number + 1, chunks: map[chunkKey]buffer.Bytes{}}
+	c.isFlushDue = false
+	c.flushTimer.Stop()
+	select {
+	case <-c.flushWanted:
+	default:
+	}
+	keys := slices.SortedFunc(maps.Keys(c.flushing.chunks), func(a, b chunkKey) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), a.Chunk-b.Chunk)
+	})
+	c.mu.Unlock()
+
+	deleteDropped()
+	for _, key := range keys {
+		c.write(key)
+	}
+	_ = c.pack.Sync() // a disk that fails refuses no read, and every chunk is verified when it is read
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.syncedBatch = c.flushing.number
+	if c.flushing.saved != nil {
+		c.wasSaveSlow = c.flushing.saved.Err() != nil
+		c.flushing.finish()
+	}
+}
+
+// write moves a chunk of the batch that is being flushed into the pack, unless it has been dropped.
+func (c *Cache) write(key chunkKey) {
+	c.mu.RLock()
+	data := c.flushing.chunks[key].Hold()
+	reserved := c.reserved
+	c.mu.RUnlock()
+	if data.Data == nil {
+		return
+	}
+	defer data.Release()
+	err := c.pack.Put(key, data.Data, reserved)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, isHeld := c.flushing.chunks[key]; isHeld && err != nil {
+		c.loseLocked(key)
+	}
+	c.removeUnwrittenLocked(&c.flushing, key)
+}
+
+// takeDroppedLocked empties the list of what the pack has yet to delete, and returns what does that. Hold writing until it has been called.
+func (c *Cache) takeDroppedLocked() (deleteDropped func()) {
+	dropped := c.dropped
+	c.dropped = nil
+	return func() {
+		for _, key := range dropped {
+			c.pack.Delete(key)
+		}
+	}
+}
+
+// loseLocked drops whatever is of no use without a chunk, or without a version's ChunkHashes.
+func (c *Cache) loseLocked(key chunkKey) {
+	if key.Chunk == hashesChunk {
+		c.dropVersionLocked(key.Version)
+		return
+	}
+	c.dropLocked(object.Piece{Version: key.Version, Index: key.Chunk / object.PieceChunks})
+}
