@@ -23,7 +23,9 @@ func withFormerFiles(t *testing.T, files map[string][]byte) (dir string) {
 }
 
 func TestTheLastReleasesDemandCopiesAreMovedIntoThePack(t *testing.T) {
-	small, large, torn := newVersion(1, 900), newVersion(2, 300_000), newVersion(3, 100_000)
+	small := newVersion(1, 900)
+	large := newVersion(2, 300_000)
+	torn := newVersion(3, 100_000)
 	dir := withFormerFiles(t, map[string][]byte{
 		"1.0.1":  small.chunks[0],
 		"2.0.5":  bytes.Join([][]byte{large.chunks[0], large.chunks[2]}, nil),
@@ -48,7 +50,8 @@ func TestTheLastReleasesDemandCopiesAreMovedIntoThePack(t *testing.T) {
 }
 
 func TestTheNewestOfTheLastReleasesCopiesAreKeptIfNotAllFit(t *testing.T) {
-	const copies, size = 40, 1 << 15
+	const copies = 40
+	const size = 1 << 15
 	files := map[string][]byte{}
 	for v := 1; v <= copies; v++ {
 		files[fmt.Sprint(v, ".0.1")] = newVersion(v, size).chunks[0]

@@ -99,7 +99,9 @@ func TestAFailedWriteCostsOnlyItsOwnCopy(t *testing.T) {
 	for _, failure := range []error{syscall.ENOSPC, syscall.EIO, syscall.EROFS} {
 		medium := storetest.New(smallDisk)
 		c, _ := start(t, medium, smallDisk)
-		before, during, after := newVersion(1, 300_000), newVersion(2, 300_000), newVersion(3, 300_000)
+		before := newVersion(1, 300_000)
+		during := newVersion(2, 300_000)
+		after := newVersion(3, 300_000)
 		put(t, c, before)
 		c.Flush()
 		medium.RefuseChanges(failure)
@@ -112,7 +114,8 @@ func TestAFailedWriteCostsOnlyItsOwnCopy(t *testing.T) {
 			t.Errorf("after %v, what was not written still counts", failure)
 		}
 		medium.LosePower(false)
-		if c, _ = start(t, medium, smallDisk); !canRead(c, before) || !canRead(c, after) {
+		c, _ = start(t, medium, smallDisk)
+		if !canRead(c, before) || !canRead(c, after) {
 			t.Errorf("%v cost another copy", failure)
 		}
 	}
@@ -143,7 +146,8 @@ func TestCopiesAreKeptAgainAfterThePackIsTakenAwayOrReplaced(t *testing.T) {
 	} {
 		dir := t.TempDir()
 		c, _ := open(t, dir, smallDisk)
-		before, after := newVersion(1, 100_000), newVersion(2, 100_000)
+		before := newVersion(1, 100_000)
+		after := newVersion(2, 100_000)
 		put(t, c, before)
 		c.Flush()
 		c.closePack()
@@ -155,7 +159,8 @@ func TestCopiesAreKeptAgainAfterThePackIsTakenAwayOrReplaced(t *testing.T) {
 		if _, ok := c.Chunk(before.Record, 0, true); ok {
 			t.Errorf("with the pack %s, something was served", name)
 		}
-		if c, _ = open(t, dir, smallDisk); !canRead(c, after) {
+		c, _ = open(t, dir, smallDisk)
+		if !canRead(c, after) {
 			t.Errorf("with the pack %s, a new copy was not kept", name)
 		}
 	}

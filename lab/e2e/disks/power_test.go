@@ -43,17 +43,18 @@ func TestABoxThatLosesPowerInACutServesNothingThatItKnewToBeDeleted(t *testing.T
 func TestABoxThatLosesPowerInACutStillServesTheVersionsThatItHadJustServed(t *testing.T) {
 	t.Parallel()
 	n, b, disk := onSmallDisk(t)
-	n.Site(b.Site)[0].Kill() // so that the box keeps every copy for its site
+	b.Kill() // so that it gets no floor copy
 	var served []harness.Object
-	for round := range 3 {
-		served = nil
-		for i, size := range []int{10, 5000, 70_000, 900_000, 10, 5000, 70_000, 900_000} {
-			name := fmt.Sprint("boards/", i)
-			served = append(served, n.Boxes[0].Publish(name, harness.Noise(fmt.Sprint(name, round), size)))
-		}
-		for _, o := range served {
-			harness.AwaitVisible(t, []*harness.Box{b}, o, time.Now())
-		}
+	for i, size := range []int{900_000, 70_000, 5000, 10} {
+		name := fmt.Sprint("boards/", i)
+		n.Boxes[0].Publish(name, []byte("the version before"))
+		served = append(served, n.Boxes[0].Publish(name, harness.Noise(name, size)))
+	}
+	n.Site(b.Site)[0].Kill() // so that it keeps every copy for its site
+	b.Start()
+	b.AwaitReady()
+	for _, o := range served {
+		harness.AwaitVisible(t, []*harness.Box{b}, o, time.Now())
 	}
 
 	b.Kill()

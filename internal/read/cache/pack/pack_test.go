@@ -61,7 +61,8 @@ func TestAPowerCutAtAnyStepCostsNoValueThatWasSynced(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		medium := storetest.New(anyRoom)
 		p := Open(medium.Mount(), testPath, anyRoom)
-		held, synced := map[Key][]byte{}, map[Key][]byte{}
+		held := map[Key][]byte{}
+		synced := map[Key][]byte{}
 		medium.Before(func(op, _ string) {
 			if op == "write" && random.IntN(8) > 0 {
 				return
@@ -198,11 +199,12 @@ func TestAValueIsReadRightWhileItIsMoved(t *testing.T) {
 
 // Each extent of a value costs its reader a call, and perhaps a seek.
 func TestAFullPackThatIsReplacedManyTimesOverKeepsItsChunksInFewExtents(t *testing.T) {
-	const capacity, turnovers = 20_000, 50
+	const capacity = 20_000
+	const turnovers = 50
 	random := rand.New(rand.NewPCG(1, 0))
 	var s space
 	var held [][]run
-	used, chunks, extents := 0, 0, 0
+	var used, chunks, extents int
 	for written := 0; written < turnovers*capacity; {
 		blocks := []int{1, 1 + random.IntN(maxExtentBlocks), maxExtentBlocks}[random.IntN(3)]
 		for used+blocks > capacity {

@@ -52,7 +52,8 @@ func (s *space) survey(group int) {
 
 // setEnd changes how many blocks there are to give out.
 func (s *space) setEnd(end int) {
-	from, to := min(s.end, end), max(s.end, end)
+	from := min(s.end, end)
+	to := max(s.end, end)
 	s.end = end
 	for len(s.groups) < groupsOf(end) {
 		s.changed.set(len(s.groups), true)
@@ -146,7 +147,8 @@ type groupSet struct {
 }
 
 func (s *groupSet) set(group int, isIn bool) {
-	word, bit := group/64, uint64(1)<<(group%64)
+	word := group / 64
+	bit := uint64(1) << (group % 64)
 	for len(s.words) <= word {
 		s.words = append(s.words, 0)
 	}
