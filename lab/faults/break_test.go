@@ -174,7 +174,7 @@ func rot(size int64) int64 { return size * 2 / 3 }
 func (tr *trial) corrupt(b *harness.Box, writes ...saved) {
 	tr.note("rot")
 	tr.audit.rot(b, writes, tr.flip)
-	flipEveryBlock(filepath.Join(b.DataDir, "demand", "pack"))
+	flipEveryBlock(packOf(b))
 	for _, w := range writes {
 		tr.newClient(judge.Nothing).read(b, ask{name: w.Name, pinned: w.Version})
 	}
