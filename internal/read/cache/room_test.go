@@ -45,7 +45,7 @@ func withAFullDisk(t *testing.T, play func(c *Cache, budget *store.Budget, mediu
 }
 
 func TestOnlyTheDroppedCopiesMakeWayForTheFloorWhereverTheyAreInThePack(t *testing.T) {
-	withAFullDisk(t, func(c *Cache, budget *store.Budget, medium *storetest.Disk, held []version) {
+	withAFullDisk(t, func(_ *Cache, budget *store.Budget, medium *storetest.Disk, held []version) {
 		if err := budget.ReserveFloor(smallDisk / 2); err != nil {
 			t.Fatal(err)
 		}
@@ -53,7 +53,7 @@ func TestOnlyTheDroppedCopiesMakeWayForTheFloorWhereverTheyAreInThePack(t *testi
 			t.Errorf("%d bytes are still on the disk", medium.Used())
 		}
 		medium.LosePower(false)
-		c, _ = start(t, medium.Clone(), smallDisk)
+		c, _ := start(t, medium.Clone(), smallDisk)
 		for _, v := range held[len(held)*6/10:] {
 			if !canRead(c, v) {
 				t.Fatalf("version %d of %d is gone", v.Version, len(held))
