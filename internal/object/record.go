@@ -48,7 +48,7 @@ type Record struct {
 	// Tags are S3's, as a query string. TagsKey has any that have replaced them.
 	Tags string `cbor:"15,keyasint,omitempty"`
 	// Multipart is the S3 upload that made the version, by which a repeat of its completion is recognised.
-	// In a version that an S3 undo published, it names the version that is repeated.
+	// In a version that an S3 undo published, it is a RepeatMark.
 	Multipart string `cbor:"16,keyasint,omitempty"`
 	// BeganUnixMs is when an S3 upload began. The ledger turns it into Dating.
 	BeganUnixMs int64 `cbor:"17,keyasint,omitempty"`
@@ -69,8 +69,8 @@ type Record struct {
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }
 
-// ModuleTags are the Tags of a .wasm that a service has written. A caller may have chosen its
-// bytes, so it is never run, even once its prefix is no longer writable.
+// ModuleTags are the Tags of a .wasm that a service has written, or that an undo took from an origin's.
+// A stranger may have chosen its bytes, so it is never run, even once its prefix is no longer writable.
 const ModuleTags = "written-by=service"
 
 // TagsPrefix begins every TagsKey.

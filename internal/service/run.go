@@ -332,7 +332,7 @@ func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Prog
 		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
 	}
 	if record.Tags == object.ModuleTags {
-		return nil, sandbox.NoService("it was written by a service")
+		return nil, sandbox.NoService("it was written by a service, or came from an origin")
 	}
 	if record.Origin != nil { // where any visitor may have put it
 		return nil, sandbox.NoService("it came from the bucket's origin, and only what a publisher has published is run")

@@ -52,8 +52,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
-| [undo-over-an-origins-file-leaves-404](undo-over-an-origins-file-leaves-404.md) | an undo succeeds, and the origin's file stays hidden | none |
-| [undone-file-outlasts-its-erasure-by-number](undone-file-outlasts-its-erasure-by-number.md) | after an S3 undo, `rm --version` erases one of a file's two numbers | none |
 | [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with every named holder gone, a reader finds only the stand-ins that it can work out | `TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
 
@@ -1013,6 +1011,8 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [two-text-uploads-wait-for-each-other](two-text-uploads-wait-for-each-other.md) | two large uploads of text stalled for 30 s, and one lost its variants |
 | [unbegun-stream-stalls-a-connections-uploads](unbegun-stream-stalls-a-connections-uploads.md) | one HTTP/2 stream that reached no handler held up every later upload |
 | [undated-restore-deletes-a-publish](undated-restore-deletes-a-publish.md) | a restore that skipped unchanged files and kept no dates went unnoticed |
+| [undo-over-an-origins-file-leaves-404](undo-over-an-origins-file-leaves-404.md) | an undo succeeds, and the origin's file stays hidden |
+| [undone-file-outlasts-its-erasure-by-number](undone-file-outlasts-its-erasure-by-number.md) | after an S3 undo, `rm --version` erases one of a file's two numbers |
 | [unknown-host-name-ignores-what-was-seen](unknown-host-name-ignores-what-was-seen.md) | a box that had not heard of a host name ignored what a client had seen there |
 | [unmounted-full-box-deletes-its-copies](unmounted-full-box-deletes-its-copies.md) | a nearly full box deleted intact floor copies while its volume was out of place |
 | [unmounted-volume-takes-publishes](unmounted-volume-takes-publishes.md) | a box saved copies in a bare mount point, where the volume's return hid them |

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUndoMakesNoPublishersObjectOfWhatAnOriginGave`, `TestAnUndoKeepsTheMarkOfAModuleThatAServiceWrote`.
 
-**Cost.** [An upload over a fetched file can't be undone](undo-over-an-origins-file-leaves-404.md), and such a module loses its later tags.
+**Cost.** [An upload over a fetched file could not be undone](undo-over-an-origins-file-leaves-404.md) at first, and such a module loses its later tags.

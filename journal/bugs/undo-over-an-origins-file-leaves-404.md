@@ -6,6 +6,14 @@
 
 **Cause.** Erasing a publisher's newest version leaves a publisher's deletion, which no purge ends. A repeat [would be worse](s3-undo-adopts-an-origins-file.md).
 
-**Open.** The erasure should leave the kind of deletion that has the name fetched again. That was not tried. It needs no new rule: an erasure's entry already passes its `Origin` on to the deletion, so `Erase` lacks only a way to ask for that. But a tool that clears away markers, or empties a bucket, would then lift a takedown, so that should hold for an upload alone. Publish the file to get it back.
+**Fix.** The S3 port asks for the kind of deletion that has the name fetched again. That needs no new rule, since an erasure's entry passes its `Origin` on. It holds for an upload alone:
+a tool that clears away markers, or empties a bucket, must lift no takedown. Four siblings were found and mended with it:
 
-**Test.** None yet.
+- The upload covered a file that was never fetched, or had made way.
+- Erasing an origin's own marker made a takedown of it.
+- The upload covered a takedown, which then outlasted every purge. From format 6 the ledger carries it over.
+- The origin had since been taken away. Its file is now repeated, and a module among those is marked, so that it is never run.
+
+**Test.** `TestAnS3Undo` in `lab/e2e/buckets`, `TestAPurgeEndsATakedownThatAnErasedUploadHadCovered`, `TestAnUndoMakesNoServiceOfAModuleThatAFormerOriginLeft`.
+
+**Cost.** Erasing by S3 a notice that was uploaded over an origin's file brings that file back, as it would at Amazon. Undoing a takedown still takes a purge.

@@ -6,6 +6,10 @@
 
 **Cause.** Only the S3 port knows that [a repeat and its original are one](../s3.md#undo).
 
-**Open.** Erasing both at the HTTP port would let a tidying of old numbers delete the live file. Erasing the original along with its repeat would be safe, and was not built.
+**Fix.** From format 6 the ledger has a row for each repeat. Erasing a file's latest number erases them all, in one entry. An earlier number gets 409, which names the latest: to erase
+both would let a tidying of old numbers delete the live file. A repeat of what has been erased meanwhile is refused. Doing this at the HTTP port was set aside, since that would
+have to catch up first, and a box with a full disk can't.
 
-**Test.** None yet.
+**Test.** `TestAFileThatAnUndoRepeatedIsErasedWholeByItsLatestNumberAlone`, `TestAnS3Undo`.
+
+**Cost.** Two more look-ups in each publisher's erasure, and none in a publish or an expiry. A repeat that is made during the upgrade has no row, so its original can be erased alone, as any twin can.

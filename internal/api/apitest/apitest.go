@@ -150,10 +150,19 @@ func (b *Box) Delete(_ context.Context, name object.Name, c object.Condition) (o
 
 // Erase implements api.Publisher.
 func (b *Box) Erase(_ context.Context, name object.Name, v object.Version) (object.Record, error) {
+	return b.erase(name, v, nil)
+}
+
+// YieldToOrigin is Erase, with a deletion that is the origin's.
+func (b *Box) YieldToOrigin(_ context.Context, name object.Name, v object.Version) (object.Record, error) {
+	return b.erase(name, v, &object.Origin{})
+}
+
+func (b *Box) erase(name object.Name, v object.Version, origin *object.Origin) (object.Record, error) {
 	isNewest := object.Condition{Below: v + 1}
 	var deletion object.Record
 	if _, isKept := b.At(name, v); isKept {
-		deletion, _ = b.commit(object.Record{Name: name, Deleted: true}, isNewest, nil)
+		deletion, _ = b.commit(object.Record{Name: name, Deleted: true, Origin: origin}, isNewest, nil)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

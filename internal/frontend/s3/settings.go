@@ -14,10 +14,11 @@ import (
 // S3's lifecycle, CORS and website documents are views of the settings that `tidewater bucket` shows.
 // A document that says anything more than those can hold is refused whole.
 
-// Buckets is the part of the ledger that holds the buckets' settings.
+// Buckets is the part of the ledger that holds the buckets' settings, and knows of their origins.
 type Buckets interface {
 	Buckets() map[string]object.Bucket
 	Configure(ctx context.Context, bucket string, change object.BucketChange) error
+	YieldToOrigin(ctx context.Context, name object.Name, v object.Version) (object.Record, error)
 }
 
 const (

@@ -1,17 +1,16 @@
 package s3
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/api/writes"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
-	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -19,9 +18,6 @@ import (
 // so this port publishes that one again, and treats the repeat and its original as one version.
 
 const (
-	// repeatPrefix and the original's number are a repeat's Multipart, or a marker's tags.
-	// No upload has such an ID, and no client can tag a marker.
-	repeatPrefix = "repeats-"
 	// maxUndoRounds is how often a deletion looks again at a name that others keep changing.
 	maxUndoRounds = 16
 	// maxRepeating is how many versions a box copies at once for deletions, which are admitted
@@ -29,18 +25,14 @@ const (
 	maxRepeating = 8
 )
 
-// originalOf gives the version that a record repeats, or else the record's own.
+// originalOf gives the version that a record repeats, or else the record's own. A marker has its
+// RepeatMark as its tags, which no client can set.
 func (c *call) originalOf(rec *object.Record) object.Version {
-	link := rec.Multipart
+	mark := rec.Multipart
 	if rec.Deleted {
-		link = c.tagsOf(rec)
+		mark = c.tagsOf(rec)
 	}
-	number, isRepeat := strings.CutPrefix(link, repeatPrefix)
-	if !isRepeat {
-		return rec.Version
-	}
-	original, _ := strconv.ParseUint(number, 10, 64)
-	return object.Version(original)
+	return cmp.Or(object.ParseRepeatMark(mark), rec.Version)
 }
 
 // eraseVersion erases a version with its original and its repeats. If the name's newest is among
@@ -56,7 +48,8 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 	for range maxUndoRounds {
 		newest, _ := c.Catalog.Newest(name)
 		covered, err := c.coveredBy(&newest, original)
-		if covered.Version != 0 && !covered.Deleted {
+		isOrigins := c.originalOf(&newest) == original && c.leavesNameToOrigin(&newest, &covered)
+		if covered.Version != 0 && !covered.Deleted && !isOrigins {
 			err = c.repeat(turn, &covered, newest.Version)
 		}
 		if reason := reasonOf(err); reason == object.ConditionFailed || reason == object.NotFound {
@@ -66,8 +59,11 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 			return err
 		}
 		uncovered := c.originalOf(&covered)
-		marker, err := c.eraseEach(name, c.withRepeats(&newest, name, original, version))
-		if err == nil && marker.Version != 0 && covered.Deleted {
+		marker, err := c.eraseEach(name, c.withRepeats(&newest, name, original, version), isOrigins)
+		if now, _ := c.Catalog.Newest(name); reasonOf(err) == object.Conflict && now.Version > newest.Version && c.originalOf(&now) == original {
+			continue // another undo has repeated it meanwhile
+		}
+		if err == nil && marker.Version != 0 && covered.Deleted && !isOrigins {
 			err = c.markAsRepeat(&marker, uncovered)
 		}
 		if err != nil {
@@ -75,7 +71,7 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 		}
 		// Another request may have erased a version while it was being repeated. Each looks again
 		// after its own commit, so one of the two sees both.
-		if _, isKept := c.Catalog.At(name, covered.Version); covered.Version != 0 && !isKept {
+		if _, isKept := c.Catalog.At(name, covered.Version); covered.Version != 0 && !isKept && !isOrigins {
 			original = uncovered
 		}
 		if now, isKnown := c.Catalog.Newest(name); !isKnown || c.originalOf(&now) != original {
@@ -93,20 +89,32 @@ func reasonOf(err error) object.Reason {
 	return object.AsRefusal(err).Reason
 }
 
+// leavesNameToOrigin reports whether erasing a name's newest record has the name fetched again. What
+// an origin gave is not repeated, or it would outlast the origin's changes and withdrawals. A
+// publisher's marker stays a takedown, and erasing a fetched file begins one, or a tool that
+// empties a bucket would undo them.
+func (c *call) leavesNameToOrigin(newest, covered *object.Record) bool {
+	switch {
+	case c.Catalog.Bucket(newest.Name.Bucket()).Origin == "":
+		return false
+	case newest.Deleted:
+		return newest.Origin != nil
+	case newest.Origin != nil:
+		return false
+	}
+	return covered.Version == 0 || covered.Origin != nil
+}
+
 // coveredBy gives the version or marker that erasing an original and its repeats uncovers. That
-// is zero if the name's newest is not among them, or nothing else is left. It is zero for what an
-// origin gave, too: a repeat would be a publisher's, and so outlast the origin's changes and
-// withdrawals, and be run if it is a .wasm.
+// is zero if the name's newest is not among them, or nothing else is left. It is zero behind an
+// origin's own record too, since that superseded whatever came before it.
 func (c *call) coveredBy(newest *object.Record, original object.Version) (object.Record, error) {
 	rec := *newest
-	if c.originalOf(&rec) != original {
+	if c.originalOf(&rec) != original || rec.Origin != nil {
 		return object.Record{}, nil
 	}
 	for range maxVersionsSearched {
 		rec, _ = c.Catalog.Before(rec.Name, rec.Version)
-		if rec.Origin != nil {
-			return object.Record{}, nil
-		}
 		if c.originalOf(&rec) != original {
 			return rec, nil
 		}
@@ -138,8 +146,9 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 		return nil
 	})
 	tags := c.tagsOf(rec)
-	if rec.Tags == object.ModuleTags { // under its later tags, the repeat could be run
-		tags = rec.Tags
+	isStrangersModule := rec.Tags == object.ModuleTags || rec.Origin != nil && strings.HasSuffix(rec.Name.Key(), ".wasm")
+	if isStrangersModule { // under any other tags, the repeat could be run
+		tags = object.ModuleTags
 	}
 	_, err = c.Publisher.Publish(ctx, api.Upload{
 		Name:        rec.Name,
@@ -151,7 +160,7 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 		Parts:       rec.Parts,
 		PartsMD5:    rec.MD5,
 		Tags:        tags,
-		Multipart:   repeatPrefix + reply.Decimal(c.originalOf(rec)),
+		Multipart:   object.RepeatMark(c.originalOf(rec)),
 		Copied:      &object.Source{},
 		Permit:      func() error { return c.permitIn(turn) },
 		Patience:    turn.Patience(),
@@ -176,11 +185,17 @@ func (c *call) withRepeats(newest *object.Record, name object.Name, original, na
 	return slices.Compact(versions)
 }
 
-// eraseEach gives the marker that the ledger left, if the last version was the name's newest.
-func (c *call) eraseEach(name object.Name, versions []object.Version) (marker object.Record, err error) {
-	for _, version := range versions {
-		marker, err = c.Publisher.Erase(c.ctx, name, version)
-		if err != nil && reasonOf(err) != object.NotFound {
+// eraseEach gives the marker that the ledger left, if the last version was the name's newest. From
+// format 6 the ledger refuses a file's earlier numbers with Conflict, and erases them with its last.
+func (c *call) eraseEach(name object.Name, versions []object.Version, isOrigins bool) (marker object.Record, err error) {
+	erase := c.Publisher.Erase
+	if isOrigins {
+		erase = c.Buckets.YieldToOrigin
+	}
+	for i, version := range versions {
+		marker, err = erase(c.ctx, name, version)
+		goesWithLast := reasonOf(err) == object.Conflict && i < len(versions)-1
+		if err != nil && reasonOf(err) != object.NotFound && !goesWithLast {
 			return object.Record{}, err
 		}
 	}
@@ -191,7 +206,7 @@ func (c *call) eraseEach(name object.Name, versions []object.Version) (marker ob
 // would have only that one.
 func (c *call) markAsRepeat(marker *object.Record, original object.Version) error {
 	ctx := caller.Itself(c.ctx)
-	link := noTags + repeatPrefix + reply.Decimal(original)
+	link := noTags + object.RepeatMark(original)
 	if err := c.Settings.Set(ctx, marker.TagsKey(), []byte(link)); err != nil {
 		return err
 	}

@@ -165,10 +165,27 @@ func TestUndosByIDsThatWereListedBeforehandGoBackThroughMarkers(t *testing.T) {
 
 func TestAnUndoMakesNoPublishersObjectOfWhatAnOriginGave(t *testing.T) {
 	r := newRig(t)
+	if err := r.box.Configure(r.ctx, "clips", object.BucketChange{Origin: new("https://origin.example")}); err != nil {
+		t.Fatal(err)
+	}
 	fetch := api.Upload{Name: "clips/menu", Body: strings.NewReader("soup"), Origin: &object.Origin{}}
 	must(r.box.Publish(r.ctx, fetch))
 	r.erase("menu", r.put("menu", "a mistake").VersionId)
 	r.refused("NoSuchKey")(r.GetObject(r.ctx, r.getting("menu")))
+	if newest, _ := r.box.Newest(fetch.Name); newest.Origin == nil {
+		t.Error("its marker is a publisher's, so the origin is not asked again")
+	}
+}
+
+func TestAnUndoMakesNoServiceOfAModuleThatAFormerOriginLeft(t *testing.T) {
+	r := newRig(t)
+	fetch := api.Upload{Name: "clips/a.wasm", Body: strings.NewReader("code"), Origin: &object.Origin{}}
+	must(r.box.Publish(r.ctx, fetch))
+	r.erase("a.wasm", r.put("a.wasm", "a mistake").VersionId)
+	r.reads(r.getting("a.wasm"), "code")
+	if newest, _ := r.box.Newest(fetch.Name); newest.Tags != object.ModuleTags {
+		t.Errorf("its record's tags are %q, so it could be run", newest.Tags)
+	}
 }
 
 func TestAnUndoKeepsTheMarkOfAModuleThatAServiceWrote(t *testing.T) {

@@ -164,7 +164,7 @@ func (s *step) request(c Command, newest object.Record) Result {
 	}
 	switch c.Op {
 	case OpPublish:
-		if !c.Condition.Holds(newest) {
+		if !c.Condition.Holds(newest) || s.repeatsErasedFile(&c.Record) {
 			return Result{Refused: cmp.Or(c.Veto, object.ConditionFailed)}
 		}
 		refused := s.admit(c)
@@ -226,6 +226,7 @@ func (s *step) publish(r, previous object.Record) {
 	r = s.store(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.setEvents(&r, false, true)
+	s.indexRepeat(&r, true)
 	s.noteWithheld(r, previous)
 	s.noteChanged(&r)
 	s.reviewQueriesOf(&previous)
@@ -264,25 +265,6 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	return r
 }
 
-func (s *step) erase(which object.Record) object.Reason {
-	r, ok := at(&s.View, which.Name, which.Version)
-	mayBeStaged := !ok || r.Deleted && s.Format >= Format5 // a deletion that made way for it has the same number
-	if mayBeStaged && s.discard(which.Name, which.Version) {
-		return 0
-	} else if !ok {
-		return object.NotFound
-	}
-	if newest, _ := before(&s.View, r.Name, anyVersion); newest.Version == r.Version {
-		// Otherwise an older version would resurface.
-		s.publish(object.Record{Name: r.Name, Deleted: true, PublishedUnixMs: which.PublishedUnixMs, Origin: which.Origin}, r)
-	}
-	s.leaveStub(r)
-	s.noteReplaced(&r)
-	s.remove(r)
-	s.reviewDeletion(r.Name)
-	return 0
-}
-
 // forget carries out an OpForget, which only earlier builds propose.
 func (s *step) forget(which object.Record) object.Reason {
 	r, _ := before(&s.View, which.Name, anyVersion)
@@ -307,6 +289,7 @@ func (s *step) remove(r object.Record) {
 	s.reviewQueriesOf(&r)
 	s.dropTags(&r)
 	s.dropReplacement(&r)
+	s.indexRepeat(&r, false)
 	if isWithheld(&s.View, r) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}

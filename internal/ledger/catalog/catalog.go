@@ -34,8 +34,7 @@ const (
 	adoptions    tables.Table = 'a' // upload → the version that it became in object.LostFound
 	verdicts     tables.Table = 'v' // as results, for expired requests that an election may have interrupted
 
-	allTables = "RSabcdefghijklmnopqstuvwz"
-	present   = "\x01"
+	present = "\x01"
 )
 
 // A Summary is the small part of the catalogue, as of one position.

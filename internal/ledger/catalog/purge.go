@@ -21,6 +21,23 @@ func (s *step) noteWithheld(r, previous object.Record) {
 	}
 }
 
+// uncoverTakedown follows the deletion that takes the place of a name's newest version. If that
+// version had covered a takedown, the deletion is one too, so that a purge still ends it.
+func (s *step) uncoverTakedown(erased *object.Record) {
+	if s.Format < Format6 || s.buckets.byName[erased.Name.Bucket()].Origin == "" {
+		return
+	}
+	deletion, _ := at(&s.View, erased.Name, s.Mark.Position)
+	covered, _ := before(&s.View, erased.Name, erased.Version)
+	if deletion.Origin != nil || erased.Deleted || !covered.Deleted || covered.Origin != nil {
+		return
+	}
+	hidden, _ := before(&s.View, covered.Name, covered.Version)
+	if isWithheld(&s.View, covered) || hidden.Origin != nil {
+		s.Put(withheld, nameKey(deletion.Name, deletion.Version), []byte(present))
+	}
+}
+
 func isWithheld(v *tables.View, r object.Record) bool {
 	return r.Deleted && v.Get(withheld, nameKey(r.Name, r.Version)) != nil
 }

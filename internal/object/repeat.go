@@ -1,0 +1,27 @@
+package object
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Version numbers never go back, so an S3 undo publishes an earlier version again. That repeat
+// names its original, and the two are erased as one.
+
+// repeatPrefix begins a RepeatMark. No multipart upload has such an ID.
+const repeatPrefix = "repeats-"
+
+// RepeatMark is the text by which a repeat names its original. A file has it as its Multipart.
+func RepeatMark(original Version) string {
+	return repeatPrefix + strconv.FormatUint(uint64(original), 10)
+}
+
+// ParseRepeatMark undoes RepeatMark. It gives zero for any other text.
+func ParseRepeatMark(text string) Version {
+	number, isMark := strings.CutPrefix(text, repeatPrefix)
+	if !isMark {
+		return 0
+	}
+	original, _ := strconv.ParseUint(number, 10, 64)
+	return Version(original)
+}
