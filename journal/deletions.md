@@ -9,7 +9,7 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | --- | --- | --- |
 | `repair.letGo`, by `keep.Retire` | A live version's copy. | The box has stepped back, and three holders in two sites have since read theirs (`rules.MayLetGo`, `custody.pml`). On a trusted box the file becomes a kept copy, even if it is damaged, unless it is missing, the box has just verified a kept one, two other trusted sites were among the witnesses, or the version needs no keeper. |
 | `repair.collectErased`, by `keep.Discard` | A released version's copy. | The entry that released it or, on a disk too full to record that, the leader's word (`ledger.hearOfReleases`). After a rule's release or the leader's word, a trusted box holds the file, unless it has hashed wrong, or can be had again (a variant, or a fetched object whose bucket still has an origin). |
-| `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file. |
+| `repair.dispose`, by `keep.Discard` | A file with no record. | `ledger.Outcomes` says `Never`: this history answered the upload, had the version, or saw the ticket end within one tenure (`absence.pml`). A trusted box that did not see that happen holds the file, unless the ledger has written it off. |
 | `publish.unstage` | A sealed upload. | Its trusted publisher says that it will never commit. |
 | `repair.freeRoomOfBadCopy` | A rotten or unreadable copy, on a full disk. | It could not be mended in place, and has just failed its hashing. A trusted holder has just passed. |
 | `store.installLocked`, `moveInVerified` | An upload's earlier file, by a rename over it. A condemned one that blocks the rename is removed first, with its contents if it is a folder. | The new file has been hashed against the record. |
@@ -30,7 +30,8 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
 | `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
 | `collect`, by `dropTrashOf` | A trash file. | The entry has come, and shows that a publisher released it. |
-| `settle` | Nothing: a copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
+| `settle`, `eraseLate`, `scrubTrash` | A copy with no record, or a trash file with no rule's note. | The ledger has [written it off](trash.md#what-a-holder-missed). |
+| `settle` | Nothing: any other copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
 | `eraseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |

@@ -39,3 +39,20 @@ These were reasoned about, and not built.
   taken away, where it needed a restart.
 
 A wrong guess: that a new floor file could be counted when the ledger tells of its record. The trusted holder hears before the repairer does, and still took the file for an upload. The repairer now tells it.
+
+## What a holder missed
+
+A trusted holder that takes a snapshot finds files with no record. A rule's erasure, a publisher's and a failed upload all looked alike. So each was held for 30 days, and none was copied, in case it was a takedown.
+
+| option | cost at 1,000 expiring publishes a second, on every box | result |
+| --- | --- | --- |
+| A row for each thing in the trash | 2.6 billion rows in 30 days | Rejected. |
+| A Bloom filter of committed uploads for each tick | 3 GB at ten bits each | Rejected. |
+| Each trusted box remembers more | nothing | It is lost with a disk, or a restart. That was the bug. |
+| **List everything but a rule's erasures** | no row, and no look-up | Taken. |
+
+The figures are arithmetic. Two rings of 65,536 rows have an index by upload. One has publishers' erasures. The other has refused uploads, unclaimed staged files, and what trusted holders saw time out, which they report by `OpWriteOff`.
+So a flood of 412s pushes out no takedown. A horizon is the highest version that has left the first ring: above it, a file that is not listed was erased by no publisher. Its note says so, and it is copied.
+Evictions are not listed, since a full cache makes one at each fetch.
+
+The price is that a failed upload which nobody reported is now held twice. Keeping the second copy of what a rule erased was judged to be worth that.

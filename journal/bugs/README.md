@@ -35,7 +35,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it | `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` |
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
 | [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of | `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
@@ -53,7 +52,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
 | [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with every named holder gone, a reader finds only the stand-ins that it can work out | `TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox` |
-| [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` |
+| [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld` |
 
 ## Limits
 
@@ -893,6 +892,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [refill-times-out-and-starts-again](refill-times-out-and-starts-again.md) | copies on a thin link ran out of time, and their bytes were thrown away |
 | [refused-write-lands-after-a-later-one](refused-write-lands-after-a-later-one.md) | a write that had got 503 undid later, confirmed ones at the same box |
 | [release-believes-any-server](release-believes-any-server.md) | `rm --version` succeeded on any server's 204 |
+| [release-that-no-keeper-remembers-is-held-once](release-that-no-keeper-remembers-is-held-once.md) | a file is not copied again if nobody can say that a rule released it |
 | [released-files-outlive-a-remount](released-files-outlive-a-remount.md) | a file that was released while its volume was away stayed on it |
 | [released-files-push-out-a-lost-publish](released-files-push-out-a-lost-publish.md) | after a restore, files that a rule had rightly released pushed acknowledged publishes out of `in-doubt/` |
 | [remount-condemns-intact-copies](remount-condemns-intact-copies.md) | a box whose volume was away for a moment took every copy on it for corrupt, for good |

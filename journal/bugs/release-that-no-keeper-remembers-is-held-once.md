@@ -6,11 +6,9 @@
 
 **Cause.** The catalogue keeps nothing of a released version.
 
-**Open.** Copying every such file would spread what publishers have taken down. The catalogue would have to list 30 days of releases.
+**Fix.** The ledger lists [the other ends of an upload](../trash.md#what-a-holder-missed), which are few. A file that is not among those is copied to a second site.
 
-**Test.** `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease` is expected to fail.
+**Test.** `TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease`, `TestTheCatalogueListsEveryEndOfAnUploadButARules`.
 
-**Cost.** None.
-
-**Since considered,** and not built. A bounded list of what rules erased would cover two minutes of a fast stream, and cost every box a write for each expiry. A list of what publishers erased is small,
-but most floor files don't show that they were ever committed, so it would spread failed uploads too. It needs rows for the trash in the ledger.
+**Cost.** Two rows for each publisher's erasure, up to 65,536 of them, and none for a publish or an expiry. A version from before format 6, or older than one whose row has gone, is still held once.
+That needs every trusted box to have missed its erasure, or lost its note.

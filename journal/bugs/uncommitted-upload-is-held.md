@@ -6,6 +6,10 @@
 
 **Cause.** After a start or a snapshot, an upload that never committed looks like a version that a rule released meanwhile, which must be held.
 
-**Open.** The ledger forgets an upload's result with its ticket. To tell the two apart it would have to remember every released upload for 30 days, which was not tried. Deleting both is what 0.2.0 did, and [lost what a rule released](cut-off-keepers-delete-what-a-rule-released.md). No reader can get the file, and it makes way for any copy.
+**Narrowed.** The ledger [writes off](../trash.md#what-a-holder-missed) each upload that it refuses or that is aborted, and each that a trusted holder has seen time out. Such a file is deleted.
 
-**Test.** `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` in `internal/custody/keep` is expected to fail. `lab/sim` excuses such a file only if its box had no time to see the upload still open.
+**Open.** An upload with no entry, whose every trusted holder was off, is still taken for what a rule erased, and so is copied to a second site too. Its publisher could report it, if that is running. To tell the two apart
+in every case, the ledger would have to remember each upload that committed. No reader can get the file, and it makes way for any copy.
+
+**Test.** `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` passes. `TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld` is expected to fail. `lab/sim` excuses such a file only if a box had no time to see
+the upload still open, and the ledger has not written it off.

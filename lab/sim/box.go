@@ -100,8 +100,6 @@ type run struct {
 	reached []progress
 	// unstockedAt is when it last had yet to compare its floor with its catalogue.
 	unstockedAt time.Time
-	// sawReleased has the versions whose releases it has applied.
-	sawReleased []*version
 
 	// remains are the ledger's files as they were when the run was killed.
 	remains []leftFile

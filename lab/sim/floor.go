@@ -107,7 +107,6 @@ func (s *sim) noteChange(r *run, c ledger.Change) {
 	v := s.note(r, c.Record)
 	if c.Erased {
 		v.released = true
-		r.sawReleased = append(r.sawReleased, v)
 		if !v.releaseAsked {
 			s.broken(saved, "%s erased version %d, which nobody asked for", r.Box, v.Version)
 		}

@@ -34,15 +34,18 @@ func (s *sim) mayKeep(b *box, path string) bool {
 	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || strings.HasPrefix(path, "released/") && s.mayHold(b, path))
 }
 
-// mayHold reports whether a box missed the end of a trash file's upload. Every release here is a publisher's, so a copy goes as soon as its box hears of one.
+// mayHold reports whether a trash file is of a failed upload whose end some box missed, and none has reported.
+// Every erasure here is a publisher's, which the ledger writes off.
 func (s *sim) mayHold(b *box, path string) bool {
 	isOf := func(upload object.UploadID) bool { return strings.Contains(path, fmt.Sprintf("%x", upload)) }
-	for _, v := range s.history.order {
-		if isOf(v.Upload) {
-			return v.released && !slices.Contains(b.run.sawReleased, v)
-		}
+	if slices.ContainsFunc(s.history.order, func(v *version) bool { return isOf(v.Upload) }) {
+		return false
 	}
-	return slices.ContainsFunc(b.mayHaveEndedUnseen, isOf) // the known bug uncommitted-upload-is-held
+	isUnreported := func(upload object.UploadID) bool {
+		return isOf(upload) && b.run.ledger.EndingOf(upload, 0) != ledger.WrittenOff
+	}
+	missedIt := func(other *box) bool { return slices.ContainsFunc(other.mayHaveEndedUnseen, isUnreported) }
+	return slices.ContainsFunc(s.boxes, missedIt) // the known bug uncommitted-upload-is-held
 }
 
 // noteNewCatalogue follows a start or a snapshot, either of which may hide the entry that ended a sealed upload.

@@ -33,6 +33,9 @@ type Log struct {
 	refuse              func() (commit bool, err error)
 	newest              map[object.Name]object.Version
 	settings            sync.Map
+	// writtenOff has, as its keys, the uploads that were reported to have failed.
+	writtenOff       sync.Map
+	forgetsWriteOffs atomic.Bool
 	// leaderless is set while no name can be recorded, and announced has each box's unrecorded copies.
 	leaderless bool
 	announced  map[roster.Box][]object.CopysetID

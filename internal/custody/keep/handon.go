@@ -161,7 +161,7 @@ func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTra
 	if isByRule(ownNote) {
 		offer.Note = ownNote
 	}
-	if offer.IsSpare && !isByRule(offer.Note) {
+	if offer.IsSpare && !isByRule(offer.Note) && (!isCleared(offer.Note) || k.isWrittenOff(offer.Upload)) {
 		return false, nil
 	}
 	if !offer.IsSpare { // its box will leave on this word

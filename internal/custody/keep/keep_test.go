@@ -498,6 +498,7 @@ func TestWhatARuleErasedTakesOnlyHalfOfTheSpareRoom(t *testing.T) {
 
 func TestACopyWhoseRecordHasGoneUnseenIsHeldAndNotDeleted(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		n.Log.ForgetWriteOffs()
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
 		before := n.Back(trustedHolders[0])

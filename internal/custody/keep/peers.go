@@ -57,6 +57,8 @@ type surveyReply struct {
 	// don't count.
 	Trash   []byte `cbor:"7,keyasint,omitempty"`
 	Unsound []byte `cbor:"8,keyasint,omitempty"`
+	// Cleared is the part of Unsound whose files are cleared.
+	Cleared []byte `cbor:"10,keyasint,omitempty"`
 	// IsBehind says that its ledger is short of the survey's Awaited, or hears no leader.
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
 	// LastTrash is how many of the files that a rule erased no other trusted holder has.
@@ -253,7 +255,7 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the
 	// copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
-	var floor, kept, trash, unsound big.Int
+	var floor, kept, trash, unsound, clearedSet big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
 		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
@@ -264,9 +266,12 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 			trash.SetBit(&trash, i, 1)
 		} else if k.shelf.hasTrash(upload) {
 			unsound.SetBit(&unsound, i, 1)
+			if k.shelf.conditionOf(upload) == cleared {
+				clearedSet.SetBit(&clearedSet, i, 1)
+			}
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: trash.Bytes(), Unsound: unsound.Bytes(), Room: k.room()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: trash.Bytes(), Unsound: unsound.Bytes(), Cleared: clearedSet.Bytes(), Room: k.room()}
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()
@@ -280,7 +285,7 @@ func (k *TrustedHolder) reread(rec object.Record) bool {
 }
 
 // whereabouts are the trusted boxes that have one version, by their kind of copy.
-type whereabouts struct{ floor, kept, trash, unsound []roster.Member }
+type whereabouts struct{ floor, kept, trash, unsound, cleared []roster.Member }
 
 // surveyAll asks each trusted holder in reach about some versions, in one message. The answers are
 // in the same order.
@@ -302,7 +307,11 @@ func (k *TrustedHolder) surveyAll(ctx context.Context, records []object.Record) 
 		kept := new(big.Int).SetBytes(replies[i].Kept)
 		trash := new(big.Int).SetBytes(replies[i].Trash)
 		unsound := new(big.Int).SetBytes(replies[i].Unsound)
+		cleared := new(big.Int).SetBytes(replies[i].Cleared)
 		for place := range found {
+			if cleared.Bit(place) == 1 {
+				found[place].cleared = append(found[place].cleared, m)
+			}
 			if floor.Bit(place) == 1 {
 				found[place].floor = append(found[place].floor, m)
 			} else if kept.Bit(place) == 1 {

@@ -90,33 +90,32 @@ func (s *Shelf) addTrash(h trashFile, c condition) {
 
 func (s *Shelf) hasTrash(upload object.UploadID) bool { return s.conditionOf(upload) != notInTrash }
 
-// moveCopyToTrash moves a kept copy under released/, if there is one. was has only its Upload, if
-// the record is not known.
-func (s *Shelf) moveCopyToTrash(was object.Record, nowMs int64) {
+// moveCopyToTrash moves a kept copy under released/, if there is one.
+func (s *Shelf) moveCopyToTrash(upload object.UploadID, note []byte, nowMs int64) {
 	defer s.lockFiles()()
-	defer s.beginMove(was.Upload)()
-	c, found := s.look(was.Upload)
-	h := trashFile{upload: was.Upload, size: c.size, sinceMs: nowMs}
-	rename := func(to string) error { return s.disk.Rename(c.path(was.Upload), to) }
+	defer s.beginMove(upload)()
+	c, found := s.look(upload)
+	h := trashFile{upload: upload, size: c.size, sinceMs: nowMs}
+	rename := func(to string) error { return s.disk.Rename(c.path(upload), to) }
 	if !found {
 		return
 	}
-	err := s.moveToTrash(h, noteOf(was), sound, rename)
+	err := s.moveToTrash(h, note, sound, rename)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		s.forget(was.Upload)
+		s.forget(upload)
 		s.budget.AddKept(-s.budget.Footprint(c.size))
 	}
 }
 
 // trashFloorCopy is moveCopyToTrash for a version of which the box has a floor copy. If that has
 // several files, any may be the good one.
-func (s *Shelf) trashFloorCopy(floor *store.Floor, was object.Record, nowMs int64) error {
+func (s *Shelf) trashFloorCopy(floor *store.Floor, was object.Record, note []byte, nowMs int64) error {
 	for {
 		_, hasFile := floor.Label(was.Upload)
 		if !hasFile {
 			return nil
 		}
-		err := s.trashFloorFile(floor, was, nowMs)
+		err := s.trashFloorFile(floor, was, note, nowMs)
 		if err != nil {
 			return err
 		}
@@ -124,7 +123,7 @@ func (s *Shelf) trashFloorCopy(floor *store.Floor, was object.Record, nowMs int6
 }
 
 // trashFloorFile trashes the file that is in use, or removes it if it has no bytes to be had.
-func (s *Shelf) trashFloorFile(floor *store.Floor, was object.Record, nowMs int64) error {
+func (s *Shelf) trashFloorFile(floor *store.Floor, was object.Record, note []byte, nowMs int64) error {
 	size, err := floor.Size(was.Upload)
 	if floor.Corrupt(was) || err == nil && size == 0 || err != nil && isMissing(floor, was.Upload) {
 		return floor.RemoveOne(was.Upload)
@@ -137,7 +136,7 @@ func (s *Shelf) trashFloorFile(floor *store.Floor, was object.Record, nowMs int6
 	}
 	defer s.lockFiles()()
 	h := trashFile{upload: was.Upload, size: size, sinceMs: nowMs}
-	return s.moveToTrash(h, noteOf(was), sound, func(to string) error { return floor.MoveOut(was.Upload, to) })
+	return s.moveToTrash(h, note, sound, func(to string) error { return floor.MoveOut(was.Upload, to) })
 }
 
 // moveToTrash needs the files locked. It charges for the file, and syncs nothing, since a rule may
@@ -174,6 +173,16 @@ func (s *Shelf) hasTrashName(h trashFile) bool {
 // isByRule reports whether a note is of a version that a rule is known to have erased. Only those
 // have a date.
 func isByRule(note []byte) bool { return bytes.Contains(note, []byte("\npublished: ")) }
+
+// clearedLine ends the note of a file whose erasure its holder missed, if the ledger shows that much.
+const clearedLine = "erased: not by a publisher\n"
+
+func isCleared(note []byte) bool { return bytes.HasSuffix(note, []byte("\n"+clearedLine)) }
+
+// asCleared adds that line to a note, which may be empty.
+func asCleared(note []byte) []byte {
+	return []byte(cmp.Or(string(note), "name: \n") + clearedLine)
+}
 
 // noteOf has whatever is known of a version, and is empty if its name is not.
 func noteOf(was object.Record) []byte {

@@ -56,12 +56,14 @@ func (k *TrustedHolder) repairTrash(ctx context.Context, files []trashFile) {
 		counted := custody.Counted(slices.Concat(found.trash, found.floor, found.kept))
 		own := k.shelf.conditionOf(files[i].upload)
 		isWanted := len(counted) < custody.KeptSites || own == sound && len(found.unsound) > 0
-		isBestToBeHad := own == sound || own == unexplained && len(counted) == 0
+		isBestToBeHad := own == sound || own > damaged && len(counted) == 0
 		if !isWanted || !isBestToBeHad || ctx.Err() != nil || failed.Load() >= maxFetching {
 			continue
 		}
 		if own == unexplained { // whoever takes it knows why it was erased, and will say
 			counted = []roster.Member{k.self}
+		} else if own == cleared {
+			counted = custody.Counted(found.cleared)
 		}
 		offers.Go(func() error {
 			if k.isUnsure() || !k.offerTrash(ctx, files[i], counted, found.unsound) {
@@ -110,8 +112,8 @@ func (k *TrustedHolder) countLastTrash(ctx context.Context) (last int) {
 	isAnother := func(m roster.Member) bool { return m.Box != k.self.Box }
 	for page := range slices.Chunk(k.shelf.listTrash(), sweepPage) {
 		for i, found := range k.surveyTrash(ctx, page) {
-			isElsewhere := slices.ContainsFunc(slices.Concat(found.trash, found.floor, found.kept), isAnother)
-			if !isElsewhere && k.shelf.conditionOf(page[i].upload) == sound {
+			isElsewhere := slices.ContainsFunc(slices.Concat(found.trash, found.cleared, found.floor, found.kept), isAnother)
+			if !isElsewhere && k.shelf.conditionOf(page[i].upload) >= cleared {
 				last++
 			}
 		}

@@ -14,14 +14,15 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// A condition is how good a trash file is. Only a sound one counts as one of the two, and a trusted
-// holder that has one replaces the others.
+// A condition is how good a trash file is. A trusted holder that has a sound one replaces the others.
+// A cleared one counts as one of the two only while there is no sound one, and the rest never do.
 type condition uint8
 
 const (
 	notInTrash  condition = iota
 	damaged               // it can't be read, or lacks the root that its note gives
 	unexplained           // no note says that a rule erased it
+	cleared               // nor that, but its note says that no publisher did
 	sound
 )
 
@@ -35,8 +36,11 @@ func (h trashFile) isSubjectOf(f finding) bool { return f.sinceMs == h.sinceMs }
 
 // conditionBy is that of an undamaged file with a note.
 func conditionBy(note []byte) condition {
-	if isByRule(note) {
+	switch {
+	case isByRule(note):
 		return sound
+	case isCleared(note):
+		return cleared
 	}
 	return unexplained
 }
@@ -85,11 +89,16 @@ func (s *Shelf) setCondition(h trashFile, c condition) (isWorse bool) {
 	return isWorse
 }
 
-// scrubTrash finds rot in the trash files while another trusted holder still has a good one.
+// scrubTrash finds rot in the trash files while another trusted holder still has a good one. It
+// deletes those that have been written off since they were trashed.
 func (k *TrustedHolder) scrubTrash(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
 		for _, h := range k.shelf.listTrash() {
 			if !k.shelf.hasTrash(h.upload) {
+				continue
+			}
+			if k.isWrittenOff(h.upload) && !isByRule(k.shelf.readNote(h)) {
+				k.shelf.dropTrash(h)
 				continue
 			}
 			_ = k.verifyTrash(h) // the next pass tries again

@@ -2,7 +2,6 @@ package keep_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func expectHeldTwice(t *testing.T, n *custodytest.Network, rec object.Record) {
@@ -90,7 +88,6 @@ func TestEachOfAErasedUploadsFloorFilesIsHeld(t *testing.T) {
 }
 
 func TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease(t *testing.T) {
-	var symptom error
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		rec := publishUntil(t, n, 0, 2000)
 		time.Sleep(soon)
@@ -105,14 +102,40 @@ func TestWhatARuleReleasedIsCopiedAgainThoughNoTrustedHolderRemembersTheRelease(
 			n.Restore(box, before[i].WithSnapshot())
 		}
 		time.Sleep(later)
-		switch len(trash(n)[""]) + len(trash(n)[rec.Name]) {
-		case 0:
-			t.Error("it is not held at all")
-		case 1:
-			symptom = errors.New("only one box holds it")
+		if held := len(trash(n)[""]) + len(trash(n)[rec.Name]); held != 2 {
+			t.Errorf("%d boxes hold it", held)
+		}
+		for _, box := range trustedHolders {
+			n.Restart(box)
+		}
+		time.Sleep(later)
+		if held := len(trash(n)[""]) + len(trash(n)[rec.Name]); held != 2 {
+			t.Errorf("after a restart, %d boxes hold it", held)
 		}
 	})
-	knownbug.Expect(t, "release-that-no-keeper-remembers-is-held-once", symptom)
+}
+
+func TestATrustedHolderThatMissedAPublishersErasureDeletesItsCopy(t *testing.T) {
+	for trusted := range 3 {
+		t.Run(fmt.Sprint(trusted, " trusted holders"), func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *custodytest.Network) {
+				rec := publishUntil(t, n, trusted, 2000)
+				time.Sleep(soon)
+				var before []custodytest.Backup
+				for _, box := range trustedHolders {
+					before = append(before, n.Back(box))
+				}
+				n.Log.Erase(rec, false)
+				for i, box := range trustedHolders {
+					n.Restore(box, before[i].WithSnapshot())
+				}
+				time.Sleep(later)
+				if len(trash(n))+len(n.Keeping(rec))+len(n.Holding(rec)) > 0 {
+					t.Errorf("%d names are in the trash, and it is on %v and %v", len(trash(n)), n.Keeping(rec), n.Holding(rec))
+				}
+			})
+		})
+	}
 }
 
 func TestADrainIsNotToldThatARottenFileHoldsItsGoodOne(t *testing.T) {

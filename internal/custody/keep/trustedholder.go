@@ -39,6 +39,8 @@ type Ledger interface {
 	Position() object.Version
 	PlaceOf(object.Version) ledger.Place
 	Outcomes([]ledger.Provenance) []ledger.Fate
+	EndingOf(upload object.UploadID, above object.Version) ledger.Ending
+	WriteOff(context.Context, []object.UploadID) error
 	MayHaveGivenUp(object.UploadID) bool
 	Lookup(object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
@@ -152,6 +154,7 @@ func (k *TrustedHolder) Run(ctx context.Context) error {
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
 		k.spreadTrashToTwoSites, k.scrubTrash, k.followArrivals, k.followRemovals, k.followCatches, k.rebuildWithNoLeader,
+		k.reportFailures,
 	} {
 		parts.Go(func() { part(ctx) })
 	}

@@ -43,10 +43,40 @@ func TestABoxThatRestartsBeforeAFailedUploadHasEndedHoldsNothingOfIt(t *testing.
 }
 
 func TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt(t *testing.T) {
-	var symptom error
-	files := heldOfAnUploadThatNeverCommitted(t, later)
-	if files != 0 {
-		symptom = fmt.Errorf("it has %d files under released/", files)
+	offs := []time.Duration{later}
+	for off := 20 * time.Second; off < 90*time.Second; off += 7 * time.Second { // one is between the ticket's end and its report
+		offs = append(offs, off)
 	}
+	for _, off := range offs {
+		t.Run(off.String(), func(t *testing.T) {
+			files := heldOfAnUploadThatNeverCommitted(t, off)
+			if files != 0 {
+				t.Errorf("it holds %d files", files)
+			}
+		})
+	}
+}
+
+func TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld(t *testing.T) {
+	var symptom error
+	scenarioOf(t, members(roomy, roomy, roomy)[:len(trustedHolders)], func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		time.Sleep(soon)
+		n.Log.Refuse(func() (bool, error) { return false, errors.New("the leader was cut off") })
+		if _, err := n.Try(trustedHolders[0], n.Upload(2000)); err == nil {
+			t.Fatal("the upload was acknowledged")
+		}
+		for _, box := range trustedHolders {
+			n.Crash(box)
+		}
+		time.Sleep(later)
+		for _, box := range trustedHolders {
+			n.Restart(box)
+		}
+		time.Sleep(later)
+		if held := trash(n); len(held) > 0 {
+			symptom = fmt.Errorf("%d names are in the trash", len(held))
+		}
+	})
 	knownbug.Expect(t, "uncommitted-upload-is-held", symptom)
 }

@@ -33,7 +33,7 @@ func (k *TrustedHolder) settleUnrecorded(sweptFrom time.Time) (areSettled bool) 
 	return areSettled
 }
 
-// settle trashes a copy that was erased, since it can't tell whether a rule did that. One that was given up goes to lost+found.
+// settle trashes a copy that was erased, unless the ledger has written it off. One that was given up goes to lost+found.
 func (k *TrustedHolder) settle(p ledger.Provenance, outcome ledger.UploadOutcome) (isSettled bool) {
 	switch {
 	case outcome == ledger.Pending || outcome == ledger.Committed:
@@ -41,7 +41,16 @@ func (k *TrustedHolder) settle(p ledger.Provenance, outcome ledger.UploadOutcome
 	case outcome == ledger.Orphaned && (p.Ticket.HistoryID != 0 || k.cfg.Ledger.MayHaveGivenUp(p.Upload)):
 		return k.offerAsOrphan(p)
 	}
-	k.shelf.moveCopyToTrash(object.Record{Upload: p.Upload}, k.ledgerMs())
+	above := positionBelow(p.Version, 0)
+	if outcome != ledger.Never { // its position means nothing in this history
+		above = 0
+	}
+	judged := k.judgeUnseen(object.Record{Upload: p.Upload}, above)
+	if judged.isInTrash {
+		k.shelf.moveCopyToTrash(p.Upload, judged.note, k.ledgerMs())
+	} else {
+		k.shelf.remove(p.Upload)
+	}
 	return true
 }
 

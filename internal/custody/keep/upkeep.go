@@ -32,10 +32,14 @@ type erasures struct {
 	// recent has the latest, for a copy that was still on its way in or whose trusted holder missed
 	// the entry. Only those that are to be trashed have a note.
 	recent *lru.Cache[object.UploadID, []byte]
+	// failed are the uploads that have been seen to end with no record, and are yet to be reported.
+	failed []object.UploadID
 }
 
+// An erasure is what is to become of an upload's files.
 type erasure struct {
-	rec       object.Record
+	upload    object.UploadID
+	note      []byte
 	isInTrash bool
 }
 
@@ -59,7 +63,7 @@ func (k *TrustedHolder) noteErasure(c ledger.Change) {
 	_, wasToBeTrashed := k.erasures.onFloor[rec.Upload] // on the leader's word, ahead of this entry
 	delete(k.erasures.onFloor, rec.Upload)
 	if isKeptHere || wasToBeTrashed || k.shelf.hasTrash(rec.Upload) {
-		k.erasures.kept = append(k.erasures.kept, erasure{rec: rec, isInTrash: isInTrash})
+		k.erasures.kept = append(k.erasures.kept, erasure{upload: rec.Upload, note: note, isInTrash: isInTrash})
 	}
 	if isInTrash && rec.HasFile() && isOnFloor {
 		k.erasures.onFloor[rec.Upload] = rec
@@ -70,14 +74,13 @@ func (k *TrustedHolder) noteErasure(c ledger.Change) {
 // is known that no rule erased it.
 func (k *TrustedHolder) eraseLate(rec object.Record) {
 	note, isKnown := k.erasures.recent.Peek(rec.Upload)
-	isInTrash := note != nil
+	late := erasure{upload: rec.Upload, note: note, isInTrash: note != nil}
 	if !isKnown {
-		isInTrash = k.isWorthTrashing(rec)
-		rec.PublishedUnixMs = 0 // see isByRule
+		late = k.judgeUnseen(rec, positionBelow(rec.Version, 0))
 	}
 	k.erasures.mu.Lock()
 	defer k.erasures.mu.Unlock()
-	k.erasures.kept = append(k.erasures.kept, erasure{rec: rec, isInTrash: isInTrash})
+	k.erasures.kept = append(k.erasures.kept, late)
 }
 
 // isWorthTrashing is false of what can be had again: a compressed variant, or a fetched object.
@@ -104,12 +107,12 @@ func (k *TrustedHolder) collect() {
 	var left []erasure
 	for _, r := range erased {
 		if r.isInTrash {
-			k.shelf.moveCopyToTrash(r.rec, k.ledgerMs())
+			k.shelf.moveCopyToTrash(r.upload, r.note, k.ledgerMs())
 		} else {
-			k.shelf.remove(r.rec.Upload)
-			k.shelf.dropTrashOf(r.rec.Upload, sound)
+			k.shelf.remove(r.upload)
+			k.shelf.dropTrashOf(r.upload, sound)
 		}
-		if _, isLeft := k.shelf.look(r.rec.Upload); isLeft || !r.isInTrash && k.shelf.hasTrash(r.rec.Upload) {
+		if _, isLeft := k.shelf.look(r.upload); isLeft || !r.isInTrash && k.shelf.hasTrash(r.upload) {
 			left = append(left, r)
 		}
 	}

@@ -31,7 +31,9 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				previous := s.Mark
 				s.Mark = s.Mark.Then(e)
 				s.recordHistory(previous, commands[i].Op)
+				firstChange := len(s.changes)
 				s.apply(commands[i])
+				s.writeOffErased(commands[i].Op, s.changes[firstChange:])
 				c.cutter.follow(e, edit, &s.Summary)
 			}
 			if len(s.enrolled) > 0 || s.venuesChanged {
@@ -100,6 +102,9 @@ func (s *step) applyOnce(c Command) {
 	default:
 		return
 	}
+	if result.Refused != 0 {
+		s.writeOffRefused(&c)
+	}
 	result.Position = s.Mark.Position
 	s.Put(results, key, encodeRow(result))
 }
@@ -122,6 +127,9 @@ func (s *step) apply(c Command) {
 			s.beginForgottenSizes()
 			s.beginChanges()
 			s.beginLeftovers()
+		}
+		if before < Format6 && s.Format >= Format6 {
+			s.WriteOffs.Horizon = s.Mark.Position
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
@@ -198,6 +206,11 @@ func (s *step) request(c Command, newest object.Record) Result {
 		return Result{Refused: refused}
 	case OpChangeCustody:
 		return s.changeCustody(c.Custody)
+	case OpWriteOff:
+		for _, upload := range c.Uploads {
+			s.writeOffDiscarded(upload)
+		}
+		return Result{}
 	case OpPurge:
 		return Result{Refused: s.purge(c.Key, string(c.Value))}
 	case OpDismissForks:

@@ -66,6 +66,8 @@ type Summary struct {
 	Verdicts        int    `cbor:"77,keyasint,omitempty"`
 	// Upgraded says that the network ran before Format4, and so may have files with no intent.
 	Upgraded bool `cbor:"78,keyasint,omitempty"`
+	// WriteOffs is zero before Format6.
+	WriteOffs WriteOffCounts `cbor:"79,keyasint,omitzero"`
 	// Ungrouped, unless zero, is the version from which records of before Format4 have yet to be put in copysets.
 	Ungrouped object.Version `cbor:"158,keyasint,omitempty"`
 	// Stewards are the trusted boxes that work for the network in the voters' place. There are none

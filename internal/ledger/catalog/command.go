@@ -108,6 +108,8 @@ type Command struct {
 	Tokens []string `cbor:"14,keyasint,omitempty"`
 	// Routes are the host names that it came by, from Format6. The gate tests those too.
 	Routes []object.Route `cbor:"16,keyasint,omitempty"`
+	// Uploads are those that an OpWriteOff names.
+	Uploads []object.UploadID `cbor:"17,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.
@@ -164,6 +166,8 @@ func (c Command) Check(from roster.Member) error {
 		return object.CheckPurge(c.Key, string(c.Value))
 	case c.Op == OpConfigure:
 		return c.Bucket.Check(c.Key)
+	case len(c.Uploads) > MaxWriteOffs:
+		return object.Refuse(object.TooLarge, "one request may write off at most %d uploads", MaxWriteOffs)
 	case c.Op == OpAllow && m.DiskBytes <= 0:
 		return object.Refuse(object.Malformed, "a box must be allowed some disk")
 	case c.Op == OpFormat && c.Format != NewestFormat:

@@ -62,6 +62,7 @@ var gates = map[Op]gate{
 	OpAnnounce:      {guard: Unguarded},
 	OpForget:        {guard: Unguarded},
 	OpChangeCustody: {guard: Unguarded},
+	OpWriteOff:      {guard: Unguarded, since: Format6},
 }
 
 // Guard is zero for a kind of request that has no gate. A fetch from an origin is the box's own, and an abort changes nothing.

@@ -69,12 +69,21 @@ func (s *site) write(key string, size int64) object.Version {
 }
 
 func TestNoRequestTakesEffectAfterItsTokensRevocation(t *testing.T) {
-	s := newSiteOf(t, Format5)
+	testRevocationIn(t, Format5)
+	testRevocationIn(t, Format6)
+}
+
+func testRevocationIn(t *testing.T, f Format) {
+	s := newSiteOf(t, f)
 	s.order(Command{Op: OpSet, Key: object.TokenPrefix + "live", Value: wire.Encode(map[int]access.Grant{1: {}})})
 	s.order(Command{Op: OpSet, Key: object.TokenPrefix + "ended", Value: wire.Encode(map[int]access.Grant{1: {Revoked: true}})})
-	for op := range gates {
+	for op, g := range gates {
+		want := object.Unauthenticated
+		if f < g.since {
+			want = object.Malformed
+		}
 		request := Command{Op: op, Key: "app", Record: object.Record{Name: "app/page", Version: s.write("page", 1)}, Tokens: []string{"live", "ended"}}
-		if got := s.order(request); got.Refused != object.Unauthenticated || len(s.changes) > 0 {
+		if got := s.order(request); got.Refused != want || len(s.changes) > 0 {
 			t.Errorf("a request of kind %d got %+v, and changed %v", op, got, s.changes)
 		}
 	}

@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"context"
+
+	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/object"
+)
+
+// An Ending is what the ledger knows of why an upload has no record.
+type Ending = catalog.Ending
+
+// These are as in package catalog.
+const (
+	EndedUnknown       = catalog.EndedUnknown
+	WrittenOff         = catalog.WrittenOff
+	EndedByNoPublisher = catalog.EndedByNoPublisher
+	MaxWriteOffs       = catalog.MaxWriteOffs
+)
+
+// EndingOf is for an upload whose outcome is Never. Its version, if it had one, was above a position.
+func (view *View) EndingOf(upload object.UploadID, above object.Version) Ending {
+	return view.catalog.EndingOf(upload, above)
+}
+
+// WriteOff records that some uploads ended with no commit. Before Format6 it does nothing.
+func (w *Writer) WriteOff(ctx context.Context, uploads []object.UploadID) error {
+	if w.view.Format() < catalog.Format6 {
+		return nil
+	}
+	return w.submit(ctx, catalog.Command{Op: catalog.OpWriteOff, Uploads: uploads})
+}
