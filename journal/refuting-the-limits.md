@@ -11,8 +11,8 @@ a promise. A refusal counts as a cure, unless it falls on a client that is owed 
 | bug | what the argument missed | what stands |
 | --- | --- | --- |
 | [A box that is put back whole](bugs/k17-restored-image-serves-a-deleted-file.md) | Only an image has the same bytes as a power cut. Files that `cp`, `tar` or `rsync` put back have new times of birth. **Built:** such a box waits for a leader. On real processes it gave 503 where it had served the deleted file. | An image of a file system. A TPM's counter or a hypervisor's generation ID would show one, but no box can be assumed to have them. |
-| [A slow clock](bugs/k40-slow-clock-prolongs-a-link.md) | A neighbour's date was rejected since it may be a lie, but a lie is harmless if the date only ever refuses. **Built** for site-mates, whose reads a thief can spoil anyway. Asking only the parent was tried first, and missed one box of six. **Open:** a machine can also know that it has no clock, which needs real hardware to try. | A lone box whose clock runs, and is wrong. Revoked certificates, until it catches up. Both are in [security](../docs/SECURITY.md#private-buckets). |
-| [Revoking a silent box](bugs/revoking-a-silent-box-misses-its-orphans.md) | Other boxes may have heard its count. And the ledger knows when there has been a recovery, which is when orphans matter. **Open:** it needs a message and an entry. | The files of a box that told nobody. |
+| [A slow clock](bugs/k40-slow-clock-prolongs-a-link.md) | A neighbour's date was rejected since it may be a lie, but a lie is harmless if the date only ever refuses. **Built** for site-mates, whose reads a thief can spoil anyway. Asking only the parent was tried first, and missed one box of six. **Built too,** but not tried on real hardware: a machine can know that it has no clock. | A lone box whose clock runs, and is wrong. Revoked certificates, until it catches up. Both are in [security](../docs/SECURITY.md#private-buckets). |
+| [Revoking a silent box](bugs/revoking-a-silent-box-misses-its-orphans.md) | Other boxes may have heard its count. And the ledger knows when there has been a recovery, which is when orphans matter. **Built** with neither: the refusal lasts until the recovery is confirmed. | The files of a box that told nobody. |
 
 The birth time is used alone. An inode's number was rejected, since some file systems change it at each mount, and a box would then refuse after a mere power cut.
 Within one boot a new birth time is ignored, since the note in memory is exact.

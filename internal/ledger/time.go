@@ -68,14 +68,16 @@ func (cal *Calendar) Now() time.Time {
 
 // Latest is Now for a decision that grants something until a date. When this box's own clock is wrong, Now is behind
 // the truth, and nothing says by how much. Then Latest is the latest that it could be, which may be centuries on.
-func (cal *Calendar) Latest() time.Time { return latest(cal.date(), cal.config.Wall()) }
+func (cal *Calendar) Latest() time.Time {
+	return latest(cal.date(), cal.config.Wall(), cal.config.BootDate.StoodStill)
+}
 
-func latest(d replica.Date, own time.Time) time.Time {
+func latest(d replica.Date, own time.Time, stoodStill func() bool) time.Time {
 	ahead := own.Sub(d.Earliest)
 	switch {
 	case d.Current && (ahead < 0 || ahead > replica.ClockTolerance):
 		return d.Earliest.Add(d.Lag)
-	case ahead < -replica.ClockTolerance:
+	case ahead < -replica.ClockTolerance || !d.Current && stoodStill():
 		return d.Earliest.Add(math.MaxInt64) // the machine may have been off for any length of time
 	case d.Rumoured.After(own) && d.Rumoured.After(d.Earliest):
 		return d.Rumoured

@@ -22,7 +22,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
-| [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` |
+| [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAHardwareClockThatRanSlowWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
 | [late-box-is-not-told](late-box-is-not-told.md) | a late box that gets no excerpt serves what was erased, or after a restart what was closed | `TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion` |
@@ -36,7 +36,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
-| [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of | `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
 | [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload | `TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded` |
 | [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
@@ -923,6 +922,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [revoked-keys-queued-orders-undo-a-later-one](revoked-keys-queued-orders-undo-a-later-one.md) | a revoked key's waiting orders landed on top of the administrator's |
 | [revoked-token-drains-a-box](revoked-token-drains-a-box.md) | a token that had been revoked drained a voter that was starting on an empty disk |
 | [revokes-at-once-lose-versions](revokes-at-once-lose-versions.md) | three revocations at once took every copy of some versions, with no warning |
+| [revoking-a-silent-box-misses-its-orphans](revoking-a-silent-box-misses-its-orphans.md) | `revoke` can't count files that no other box has heard of |
 | [rewrite-hides-a-deletion](rewrite-hides-a-deletion.md) | a deleted file and its stand-in had one number, and the clients joined halves of the two |
 | [rewrite-to-an-immutable-file-outlives-its-release](rewrite-to-an-immutable-file-outlives-its-release.md) | a browser kept an old release's script at a path that a rule led elsewhere |
 | [rival-ledger-says-404](rival-ledger-says-404.md) | a box of a second recovered ledger denied a name that its client had seen in the first |

@@ -13,9 +13,11 @@ A certificate that was revoked meanwhile is the same: nothing that reaches the b
 **Narrowed** by [an independent check](../refuting-the-limits.md). A rebooted box asks its ordinary site-mates too, and gives 503 to a link that has expired by the latest of their dates.
 That date is neither stored nor passed on. A liar prolongs nothing, and only spoils reads in its own site, as it always could.
 
-**To try.** A machine with no hardware clock, or a dead one, can know that its clock stood still. Compare `/sys/class/rtc/rtc0/since_epoch` with the last date, and ask `adjtimex` whether the clock has
-been set since. If neither vouches for it, give 503. Virtual machines and containers may show neither, so try those first.
+**Narrowed again.** A machine with no hardware clock, or a flat one, now knows that. It gives 503 to every link until NTP has set its clock, or a trusted box has given it the date. It goes by
+`/sys/class/rtc`, the signs of a hypervisor, and `adjtimex`. Where the kernel shows nothing, the clock is believed. This was tried only on made-up files, and on one virtual machine.
+What is left is a hardware clock that runs, and is wrong. Nobody has yet tried to refute that rest.
 
-**Test.** `TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate` passes. `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` in `internal/ledger` is expected to fail.
+**Test.** `TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate`, `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` and `TestAMachineLacksAClockOnlyIfItsKernelShowsThat` pass.
+`TestAHardwareClockThatRanSlowWhileItsMachineWasOffProlongsNoLink` has the two machines above, and is expected to fail.
 
-**Cost.** For its first minute, a box that has no date polls one more site-mate in each round.
+**Cost.** For its first minute, a box that has no date polls one more site-mate in each round. A machine with no clock that reboots in a cut serves no link.

@@ -6,15 +6,12 @@
 
 **Cause.** No ledger has such a file, so only its box can tell of it.
 
-**Open.** The count that the box last gave is now used. If it never gave one to the box that revokes it, nothing there differs from a box with no such file.
-To refuse both would make `--force` the habit for every dead box, and that skips the check of real last copies. The files stay on the revoked disk.
+**Fix.** The count that the box last gave is used. If it gave none, nothing differs from a box with no such file, and to refuse both would make `--force` the habit for every dead box. But only a recovery makes
+an acknowledged version an orphan. So until that is confirmed, a silent box is not revoked without `--force`. And a revocation no longer strands a file: [the guide](../../docs/guides/lost-and-found.md#a-revoked-boxs-files)
+brings the disk back under a new name. A silent box's trash needs no count, since it is only ever taken from its disk by hand, revoked or not.
 
-**To try.** [An independent check](../refuting-the-limits.md) found that only a box which told nobody, and never met a recovery, is beyond help:
+[An independent check](../refuting-the-limits.md) proposed that each box tell the ledger once it has no orphans. That was not built. The boxes that are gone for good would never say so, and the guide's last step is to revoke those.
 
-- The count is only in the memory of the boxes that share a copyset with it. Have `orphansOf` ask those, and take the largest, so that it no longer matters which box revokes, or that it has restarted.
-- An acknowledged version becomes an orphan only by a forced recovery or a restore. Have each box tell the ledger once it has none left from before the present epoch, and ask for
-  `--force` only for a silent box that has not. That needs a new entry. A network that has had no recovery would never see the refusal.
+**Test.** `TestASilentBoxThatToldOfNoOrphansIsNotRevokedWhileARecoveryIsUnconfirmed`, and `TestRevokingASilentBoxLosesNoFileThatARecoveryGaveUp` on real boxes.
 
-**Test.** `TestTheOrphansThatASilentBoxLastToldOfCountAsLastCopies` passes. `TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies` is expected to fail.
-
-**Cost.** None.
+**Cost.** Before a recovery is confirmed, revoking any silent box needs `--force`.

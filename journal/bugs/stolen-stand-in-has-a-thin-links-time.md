@@ -7,8 +7,18 @@
 **Cause.** It gets the time of the thinnest link that an honest box would not give up on, and gets it twice, since the leader takes no co-holder's word for the wait.
 There is no deadline without a leader, or once a copyset has six former holders.
 
-**Open.** A shorter deadline replaces honest boxes on thin links. One that goes by the progress that a box reports rests on its word again. It would take a proof of progress, by challenges, which was not built.
+**Open, and no deadline would make the data safer.** A thief that says that it is still fetching costs one real copy, and `status` shows that. The same thief can instead run the honest program,
+fetch at full speed, and delete the copy when it likes. Until then it sends what an honest box would, so it meets every deadline and passes every challenge. That too costs one real copy, for as long as it likes,
+and nothing shows it. [Security](../../docs/SECURITY.md) already states that limit, and trusted boxes' two copies are the answer to both.
 
-**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` is expected to fail.
+| cure | why not |
+| --- | --- |
+| A proof of progress, a single wait, or a deadline with no leader | Each only moves the thief to the lie above. One that really fetches at 16 kB/s also keeps 17 hours for a gigabyte. |
+| A shorter deadline | It also replaces honest boxes on thin links, and throws their work away. |
+| A second stand-in after a minute, beside the first | Every large repair would be made twice, just when links are short of room. |
+
+This argument is its author's, and nobody has yet tried to refute it. If it stands, "a repair by about a minute" in SECURITY.md must be corrected.
+
+**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` and `TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies` are expected to fail.
 
 **Cost.** None.

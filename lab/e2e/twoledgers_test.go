@@ -12,17 +12,17 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-// cureForTwoLedgers is the script that the guide gives for each box of the side that is given up.
-func cureForTwoLedgers(t *testing.T) string {
+// scriptOf is the first script that a guide gives under a heading.
+func scriptOf(t *testing.T, file, heading string) string {
 	t.Helper()
-	guide, err := os.ReadFile("../../docs/guides/recovery.md")
+	guide, err := os.ReadFile("../../docs/guides/" + file)
 	harness.Must(t, err)
-	_, section, _ := strings.Cut(string(guide), "\n## Two ledgers\n")
+	_, section, _ := strings.Cut(string(guide), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	_, script, _ := strings.Cut(section, "```sh\n")
 	script, _, found := strings.Cut(script, "```")
 	if !found {
-		t.Fatal("the guide gives no commands under Two ledgers")
+		t.Fatalf("%s gives no commands under %s", file, heading)
 	}
 	return script
 }
@@ -52,7 +52,7 @@ func TestTheGuidesCureForTwoLedgersKeepsWhatBothHad(t *testing.T) {
 
 func giveALedgerUp(t *testing.T, byRecovery bool) {
 	t.Parallel()
-	cure := cureForTwoLedgers(t)
+	cure := scriptOf(t, "recovery.md", "Two ledgers")
 	n := harness.Start(t, 6, 1)
 	old := n.Boxes[0].Publish("maps/old", harness.Noise("old", 5000))
 	harness.AwaitVisible(t, n.Boxes, old, time.Now())

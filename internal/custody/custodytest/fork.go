@@ -79,3 +79,8 @@ func (v *view) Shares(_ context.Context, theirs ledger.Place) bool {
 }
 
 func (v *view) MayHaveGivenUp(object.UploadID) bool { return v.log.forked != 0 }
+
+// ConfirmRecovery ends the freeze with which a fork begins.
+func (l *Log) ConfirmRecovery() { l.isConfirmed.Store(true) }
+
+func (v *view) ErasuresFrozen() bool { return v.log.forked != 0 && !v.log.isConfirmed.Load() }

@@ -22,6 +22,7 @@ type Log struct {
 	changes []ledger.Change // change i is at position i+1
 	// forked is the first position that is its own, if it is a fork. It never changes.
 	forked       object.Version
+	isConfirmed  atomic.Bool
 	keepsReserve atomic.Bool
 	// elected is the position of its election, or zero.
 	elected atomic.Uint64

@@ -269,26 +269,40 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 		maps.Copy(in.readBy, rp.cfg.Census.ReadElsewhere(ctx, box, in.unread))
 		lost, err := rp.takeStockOf(ctx, &in)
 		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
-			orphans, unsure := rp.orphansOf(ctx, box)
+			orphans, isSilent, unsure := rp.orphansOf(ctx, box)
 			trash, uncounted := rp.cfg.TrustedHolders.LastTrash(ctx, box)
-			return lost + len(in.unread) + orphans + trash, cmp.Or(err, unsure, uncounted)
+			last := lost + len(in.unread) + orphans + trash
+			if last == 0 && isSilent {
+				unsure = rp.checkNothingGivenUp(box)
+			}
+			return last, cmp.Or(err, unsure, uncounted)
 		}
 		before = len(in.unread)
 	}
 }
 
 // orphansOf asks a box how many of its files have yet to be adopted. A silent one has as many as it last told this box of, if it ever did.
-func (rp *Repairer) orphansOf(ctx context.Context, box roster.Box) (int, error) {
+func (rp *Repairer) orphansOf(ctx context.Context, box roster.Box) (count int, isSilent bool, _ error) {
 	said, err := rp.askHealth(ctx, box)
 	if refused(err) {
-		return 0, object.Refuse(object.NotNow, "%s can't yet say which last copies it has (%v); try again, or give them up with --force", box, err)
+		return 0, false, object.Refuse(object.NotNow, "%s can't yet say which last copies it has (%v); try again, or give them up with --force", box, err)
 	}
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
 	if co := rp.coHolders[box]; err != nil && co != nil {
 		said = co.said
 	}
-	return int(said.Orphans), nil
+	return int(said.Orphans), err != nil, nil
+}
+
+// checkNothingGivenUp refuses while a silent box may have orphans that were acknowledged. Only a
+// recovery makes those, and the operator who confirms it accepts what it gave up.
+func (rp *Repairer) checkNothingGivenUp(box roster.Box) error {
+	if rp.isGone(box) || !rp.cfg.Ledger.ErasuresFrozen() {
+		return nil
+	}
+	const advice = "start it, so that they reach lost+found; if it is gone for good, run confirm-recovery first, or add --force"
+	return object.Refuse(object.ConditionFailed, "%s was not revoked, because it is silent, and may have files that the recovery gave up; %s", box, advice)
 }
 
 // An inquiry is what LastCopies has found so far.

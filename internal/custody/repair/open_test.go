@@ -1,8 +1,8 @@
 package repair_test
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +13,7 @@ import (
 )
 
 // countOrphanOfSilentBox gives a box an orphan, and has its last copies counted once it has died. Nobody probes it unless it shares some versions.
-func countOrphanOfSilentBox(t *testing.T, shared int) (last int) {
+func countOrphanOfSilentBox(t *testing.T, shared int, isConfirmed bool) (last int, err error) {
 	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
 		n.Publish(shared, 2000)
 		fork := n.Fork()
@@ -22,27 +22,30 @@ func countOrphanOfSilentBox(t *testing.T, shared int) (last int) {
 		n.Follow(fork, n.Names()...)
 		time.Sleep(2 * deadline)
 		n.Crash("s1-0")
-		var err error
-		last, err = n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
-		if err != nil {
-			t.Fatal(err)
+		if isConfirmed {
+			fork.ConfirmRecovery()
 		}
+		last, err = n.Box("s0-0").Repairer.LastCopies(t.Context(), "s1-0")
 	})
-	return last
+	return last, err
 }
 
 func TestTheOrphansThatASilentBoxLastToldOfCountAsLastCopies(t *testing.T) {
-	if last := countOrphanOfSilentBox(t, 1); last != 1 {
-		t.Errorf("it has %d last copies", last)
+	if last, err := countOrphanOfSilentBox(t, 1, true); last != 1 || err != nil {
+		t.Errorf("it has %d last copies: %v", last, err)
 	}
 }
 
-func TestTheOrphansThatASilentBoxNeverToldOfCountAsLastCopies(t *testing.T) {
-	var symptom error
-	if countOrphanOfSilentBox(t, 0) == 0 {
-		symptom = errors.New("it would be revoked without --force")
+func TestASilentBoxThatToldOfNoOrphansIsNotRevokedWhileARecoveryIsUnconfirmed(t *testing.T) {
+	if last, err := countOrphanOfSilentBox(t, 0, false); last == 0 && err == nil {
+		t.Error("it would be revoked without --force")
 	}
-	knownbug.Expect(t, "revoking-a-silent-box-misses-its-orphans", symptom)
+}
+
+func TestASilentBoxThatToldOfNoOrphansIsRevokedOnceARecoveryIsConfirmed(t *testing.T) {
+	if last, err := countOrphanOfSilentBox(t, 0, true); last != 0 || err != nil {
+		t.Errorf("it has %d last copies: %v", last, err)
+	}
 }
 
 func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *testing.T) {
@@ -71,6 +74,27 @@ func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
 		time.Sleep(deadline + 90*time.Second)
 		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
 			symptom = fmt.Errorf("it is still only on %v", holders)
+		}
+	})
+	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)
+}
+
+// The stand-in runs this very program until it has the copy, so it would meet any deadline, and
+// pass any proof of progress, that an honest box does.
+func TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies(t *testing.T) {
+	var symptom error
+	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 1_000_000, "s0-0", "s1-0", "s2-0")[0]
+		n.Crash("s1-0")
+		time.Sleep(deadline)
+		if !slices.Contains(n.Holding(rec), "s1-1") {
+			t.Fatalf("the stand-in has not fetched it, and it is on %v", n.Holding(rec))
+		}
+		n.Vouch("s1-1")
+		n.Box("s1-1").Disk.Delete("floor/")
+		time.Sleep(time.Hour)
+		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
+			symptom = fmt.Errorf("it is only on %v, and %d versions are shown as short", holders, belowFloor(n, "s0-0"))
 		}
 	})
 	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)

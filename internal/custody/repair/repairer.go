@@ -36,6 +36,7 @@ type Ledger interface {
 	SignIntent(object.Record, ledger.Ticket) ([]byte, error)
 	ReadIntent([]byte) (ledger.Intent, bool)
 	Adopt(context.Context, []ledger.Orphan) error
+	ErasuresFrozen() bool
 	Here() ledger.Place
 	PlaceOf(object.Version) ledger.Place
 	Shares(context.Context, ledger.Place) bool

@@ -18,13 +18,18 @@ import (
 // precision is how far the file may be from the latest estimate, which varies with how long each date took to arrive.
 const precision = time.Second
 
-// Config says where the date is kept, and how the machine tells the time. With any field unset, nothing is kept.
+// Config says where the date is kept, and how the machine tells the time. With any of the first three fields unset, nothing is kept.
 type Config struct {
 	Path string
 	// Boot names this run of the machine's kernel, and Uptime is how long that has lasted.
 	Boot   string
 	Uptime func() time.Duration
+	// IsWallSet, which may be nil, reports whether a hardware clock, a hypervisor or NTP has set the wall clock in this boot.
+	IsWallSet func() bool
 }
+
+// StoodStill reports whether the wall clock is known to have left out the time that the machine was off.
+func (c Config) StoodStill() bool { return c.IsWallSet != nil && !c.IsWallSet() }
 
 // A record is the file's content, before a checksum.
 type record struct {

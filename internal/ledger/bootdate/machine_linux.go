@@ -11,7 +11,18 @@ import (
 // OnThisMachine is the Config for a file on the machine that the process runs on.
 func OnThisMachine(path string) Config {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, nothing is kept
-	return Config{Path: path, Boot: string(boot), Uptime: (&bootClock{ask: uptime}).uptime}
+	cfg := Config{Path: path, Boot: string(boot), Uptime: (&bootClock{ask: uptime}).uptime}
+	if lacksClock(os.DirFS("/"), time.Now()) {
+		cfg.IsWallSet = isSynchronised
+	}
+	return cfg
+}
+
+// isSynchronised reports whether NTP keeps the wall clock.
+func isSynchronised() bool {
+	var state unix.Timex
+	_, err := unix.Adjtimex(&state)
+	return err == nil && state.Status&unix.STA_UNSYNC == 0
 }
 
 // uptime counts the time that the machine was suspended too.
