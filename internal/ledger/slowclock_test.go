@@ -18,7 +18,8 @@ func TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink(t *testing.T) {
 		t.Errorf("links last %v too long", truth.Sub(believed))
 	}
 	told := replica.Date{Earliest: truth, Current: true, Lag: time.Second}
-	if believed = latest(told, switchedOff, stoodStill); believed.Sub(truth) != told.Lag {
+	believed = latest(told, switchedOff, stoodStill)
+	if believed.Sub(truth) != told.Lag {
 		t.Errorf("once it has been told the date, links end %v early", believed.Sub(truth))
 	}
 }
