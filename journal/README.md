@@ -47,6 +47,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 - [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
 - [one-resolution](one-resolution.md): one view for each request, and signed excerpts in place of loans
+- [what-a-box-was-told](what-a-box-was-told.md): a late box syncs the excerpts that have news, and never goes back from them
 - [cost-of-a-read](cost-of-a-read.md): ready answers, the memory cache, and the distance to the roofline
 - [quiet-box](quiet-box.md): the CPU of a box with few readers
 - [restarts-and-reads](restarts-and-reads.md): an order as one more source, and ports that open late

@@ -41,6 +41,7 @@ A hit makes as many allocations as before, and takes as long within the noise of
 and at a site 12.6 to 13.9 before and 9.2 to 12.8 after. With a query, which no ready answer serves, five runs gave 4.8 to 8.2 before and 4.7 to 8.5 after.
 
 ## What was given up
+This has since been [won back](what-a-box-was-told.md).
 Loans were synced before they were used, with a register on the other disk. An excerpt is only in memory, until the catalogue has overtaken it.
 So a box that is cut off again, and then restarts or is asked by another URL, serves its own older version, marked stale, and refuses the clients that saw the newer.
 Until a restart it refuses, by any URL, a name that an excerpt has shown to be deleted.

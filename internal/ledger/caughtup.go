@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -56,6 +57,9 @@ func (l *Ledger) Regained(ctx context.Context) error {
 
 // owed is how far the catalogue must get before the box knows all that it did before this start.
 func (l *Ledger) owed() object.Version {
+	if l.excerpts.HasLostTrack() {
+		return math.MaxUint64
+	}
 	return max(l.replica.Reached(), l.replica.Noted())
 }
 

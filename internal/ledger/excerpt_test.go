@@ -294,7 +294,7 @@ func TestInMidUpgradeALateBoxWithNoExcerptKnowsWhetherATrustedBoxIsInReach(t *te
 			for range 5 {
 				n.at(loneHolder).excerptOf(object.Topic{Name: "maps/a"})
 			}
-			return n.at(loneHolder).IsUntold()
+			return n.at(loneHolder).IsAnswered()
 		}
 		if !isUntold() {
 			n.Errorf("in format %d it has not heard from a trusted box", n.at(loneHolder).Format())

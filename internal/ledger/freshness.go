@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/ledger/consult"
 	"harborline.example/tidewater/internal/ledger/follow"
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
@@ -20,13 +21,15 @@ type Freshness struct {
 	replica  *replica.Replica
 	follower *follow.Follower
 	view     *View
+	excerpts *consult.Service
 }
 
 // Fresh reports whether this box had everything that was committed a few seconds ago. It
 // returns at once, except just after a start, a pause or a snapshot, when it waits briefly to find out.
 // It is false while a fork's alarm stands, or this box's catalogue differs from the voters', since the other may have newer versions.
+// Nor is it true until the catalogue has overtaken the excerpts that the box has answered from.
 func (f *Freshness) Fresh(ctx context.Context) bool {
-	return f.replica.Lease.Fresh(ctx) && !f.replica.Differs() && f.catalog.Alarm() == ""
+	return f.replica.Lease.Fresh(ctx) && !f.replica.Differs() && f.catalog.Alarm() == "" && !f.excerpts.IsAhead()
 }
 
 // AwaitFresh is Fresh for a write, which is worth holding through an election, or for the moment after a heal.

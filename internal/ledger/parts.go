@@ -111,6 +111,7 @@ func assemble(c Config, r *replica.Replica) *Ledger {
 // connect gives the parts the voter, the follower and the fork detector, which are made from them.
 func (l *Ledger) connect() {
 	l.Freshness.follower = l.follower
+	l.Freshness.excerpts = l.excerpts
 	l.Writer.follower = l.follower
 	l.Writer.voter = l.voter
 	l.Writer.forkDetector = l.forkDetector

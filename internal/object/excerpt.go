@@ -9,6 +9,9 @@ import (
 // MaxTopicNames is twice what a path's pages, fallback, error page and aliases come to.
 const MaxTopicNames = 32
 
+// MaxEarlier records of a name are kept beside its newest, to fall back on.
+const MaxEarlier = 3
+
 // TokenPrefix begins the ledger's settings that hold tokens.
 const TokenPrefix = "token/"
 
@@ -70,8 +73,12 @@ type BucketTerms struct {
 
 // ReadAlike reports whether two Terms of one topic give every read the same bytes and headers.
 func (t Terms) ReadAlike(other Terms) bool {
-	areAlike := func(a, b BucketTerms) bool { return reflect.DeepEqual(a.forReaders(), b.forReaders()) }
-	return t.Owner == other.Owner && slices.Equal(t.Revoked, other.Revoked) && slices.EqualFunc(t.Buckets, other.Buckets, areAlike)
+	return t.Owner == other.Owner && slices.Equal(t.Revoked, other.Revoked) && slices.EqualFunc(t.Buckets, other.Buckets, BucketTerms.ReadsAlike)
+}
+
+// ReadsAlike is Terms.ReadAlike for one bucket.
+func (b BucketTerms) ReadsAlike(other BucketTerms) bool {
+	return reflect.DeepEqual(b.forReaders(), other.forReaders())
 }
 
 // forReaders leaves out what bears only on writes, and the positions of changes.
@@ -120,6 +127,43 @@ type ExcerptEntry struct {
 	IsInRelease bool `cbor:"3,keyasint,omitempty"`
 	// Oldest is a version from which every one up to Newest is kept, and none is a deletion.
 	Oldest Version `cbor:"4,keyasint,omitempty"`
+	// Earlier has some of those that other excerpts gave, newest first. The box that has received it adds them.
+	Earlier []Record `cbor:"5,keyasint,omitempty"`
+}
+
+// Keeps reports whether a version of the name is known not to have been erased.
+func (e ExcerptEntry) Keeps(v Version) bool {
+	return e.Oldest != 0 && e.Oldest <= v && v <= e.Newest.Version
+}
+
+// CutTo gives the excerpt about another topic at the same position, or nil if x does not have all of that.
+func (x *Excerpt) CutTo(topic Topic) *Excerpt {
+	cut := *x
+	cut.Topic = topic
+	cut.IsUnchanged = false
+	cut.Entries = nil
+	for _, name := range topic.Names() {
+		if !slices.Contains(x.Topic.Names(), name) {
+			return nil
+		}
+		cut.Entries = append(cut.Entries, x.Entry(name))
+	}
+	cut.Numbered, _ = x.At(topic.Name, topic.Version)
+	isAsked := topic.Name == x.Topic.Name && topic.Version == x.Topic.Version
+	if cut.Numbered.Version != topic.Version && !isAsked {
+		return nil
+	}
+	if topic.Host == x.Topic.Host {
+		return &cut
+	}
+	bucket := x.Bucket(topic.Name.Bucket())
+	cut.Terms = Terms{Buckets: []BucketTerms{bucket}, Revoked: x.Terms.Revoked}
+	if slices.Contains(bucket.Settings.Hosts, topic.Host) {
+		cut.Terms.Owner = bucket.Name
+	} else if topic.Host != "" {
+		return nil // it may be any other bucket's
+	}
+	return &cut
 }
 
 // ReadsAlike reports whether two excerpts about one topic give a read the same answer.
@@ -145,9 +189,10 @@ func (x *Excerpt) Newest(name Name) (Record, bool) {
 	return newest, newest.Version != 0
 }
 
-// At finds a name's newest version, or the one that the topic asks for.
+// At finds a name's newest version, an earlier one, or the one that the topic asks for.
 func (x *Excerpt) At(name Name, v Version) (Record, bool) {
-	for _, rec := range [...]Record{x.Numbered, x.Entry(name).Newest} {
+	entry := x.Entry(name)
+	for _, rec := range append([]Record{x.Numbered, entry.Newest}, entry.Earlier...) {
 		if rec.Name == name && rec.Version == v && v != 0 {
 			return rec, true
 		}
@@ -184,9 +229,8 @@ func (x *Excerpt) Files() (files []Version) {
 // Shown is what other requests' excerpts, which are newer than a read's view, say of that read.
 // It only ever refuses the read, so no answer mixes two positions.
 type Shown struct {
-	IsDeleted, IsPrivate bool
-	// Owner is the bucket that has the host name, or is empty. It is nil if none has said.
-	Owner *string
+	// Settings are those of the name's bucket, or nil if none has said.
+	Settings *Bucket
 	// Revoked is as in Terms.
 	Revoked []string
 }
@@ -206,5 +250,5 @@ const (
 	AskNever   Urgency = iota // no box that could answer is in reach
 	AskIfLasts                // the box usually catches up sooner
 	AskNow                    // the read has waited for one excerpt already
-	AskFirst                  // other topics have crowded the read's out, and this is one of few
+	AskFirst                  // other topics have crowded the read's out, and its name is not made up
 )

@@ -50,10 +50,12 @@ type Catalog interface {
 	Advertised() object.Version
 	// Excerpt is the last that a trusted box has sent about a topic, or nil. It does not block.
 	Excerpt(object.Topic, object.Urgency) *object.Excerpt
-	// Shown is what any excerpts from beyond a position have said of a host name and a name.
-	Shown(host string, name object.Name, beyond object.Version) object.Shown
-	// IsUntold reports whether a trusted box is in reach, and its build keeps excerpts from this one.
-	IsUntold() bool
+	// Overruling is the position of any excerpt that a read would go back from by a view, or zero. Nil is the box's own.
+	Overruling(object.Topic, *object.Excerpt) object.Version
+	// Shown is what any excerpts from beyond a position have said of a bucket.
+	Shown(bucket string, beyond object.Version) object.Shown
+	// IsAnswered reports whether a trusted box that is up to date has lately answered this one.
+	IsAnswered() bool
 	// Terms and Bucket are the box's own settings.
 	Terms(object.Topic) object.Terms
 	Bucket(name string) object.Bucket
@@ -164,6 +166,9 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			step.Position = min(step.Position, r.Catalog.Position()) // news is what moves the box's own
 			return refusal(step, choices.finding.Silent)
 		case version.Serve:
+			if !e.Fresh && e.Misses > 0 && choices.mayBeErased(&step.Record) {
+				return &setback{error: object.ErrTooFarBehind, lacksEntries: true, position: r.Catalog.Position()}
+			}
 			if missed, err := choices.answer(ctx, q, answer, &step, &e); !missed {
 				return err
 			}

@@ -24,6 +24,8 @@ type seeker struct {
 	// known is what the read goes by: the catalogue, or else excerpt.
 	known   version.Catalog
 	excerpt *object.Excerpt
+	// overruledAt is the position of the first excerpt that the read found its view to go back from.
+	overruledAt object.Version
 
 	// The last search's results: the best choice in reach, and the best on this box. Either may be nil.
 	best, onBox *choice

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 // Its door has resolved the request by a view already. If that is not the one to go by, the read
 // ends with an api.Outdated, and the door resolves it again. So no answer mixes two positions.
 
-// crowdedAfter is how long a read waits for its own excerpt before it asks for the settings alone.
-const crowdedAfter = 2 * time.Second
+// crowdedAfter is how long a read waits for its excerpt before it goes ahead of names that the box has never had.
+const crowdedAfter = time.Second
 
 // chooseView sets what the read's next step goes by, and adds what that shows to the evidence.
 func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
@@ -22,6 +23,7 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.excerpt = nil
 	e.ByExcerpt = false
 	e.LacksView = false
+	e.IsUnanswered = false
 	e.Ahead = 0
 	if e.Fresh && q.Excerpt == nil {
 		return nil
@@ -30,16 +32,12 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	if q.Excerpt != nil && (e.Fresh || q.Excerpt.AsOf <= position) {
 		return new(api.Outdated)
 	}
-	x := s.latestExcerpt(q, e.MayBeInReach(position))
-	e.LacksView = q.Excerpt != nil || s.isOverruled(q, nil)
+	topic := topicOf(q)
+	x := s.latestExcerpt(q, topic, s.urgency(q, e, position))
+	e.LacksView = q.Excerpt != nil || s.isOverruled(q, topic, nil)
 	isLive := x != nil && time.Now().Before(x.Until)
-	if !isLive && e.Waited.Wall > crowdedAfter && e.MayBeInReach(position) {
-		s.askForSettings(q)
-	}
+	e.IsUnanswered = !isLive && s.Catalog.IsAnswered()
 	if x == nil {
-		if s.Catalog.IsUntold() {
-			e.Opinion = version.Changed // for all that the box can tell
-		}
 		return nil
 	}
 	isAhead := x.IsOurs && x.AsOf > position
@@ -57,37 +55,52 @@ func (s *seeker) chooseView(q *api.Query, e *version.Evidence) error {
 	s.excerpt = x
 	e.ByExcerpt = isLive
 	e.Ahead = x.AsOf - position
-	e.LacksView = s.isOverruled(q, x)
+	e.LacksView = s.isOverruled(q, topic, x)
 	return nil
 }
 
-// askForSettings has the box shown whether what it would serve has been closed, however many other
-// names are wanted. It asks only of buckets and host names that the box has, so those topics are few.
-func (s *seeker) askForSettings(q *api.Query) {
-	if owner := s.Catalog.Terms(object.Topic{Host: q.Host}).Owner; owner != "" {
-		s.Catalog.Excerpt(object.Topic{Host: q.Host, Name: object.Name(owner + "/")}, object.AskFirst)
-	} else if _, isKnown := s.Catalog.Newest(q.Name); isKnown {
-		s.Catalog.Excerpt(object.Topic{Name: object.Name(q.Name.Bucket() + "/")}, object.AskFirst)
+// urgency is how soon a read wants an excerpt.
+func (s *seeker) urgency(q *api.Query, e *version.Evidence, position object.Version) object.Urgency {
+	if !e.MayBeInReach(position) {
+		return object.AskNever
 	}
+	if e.Waited.Wall > crowdedAfter {
+		if _, isKnown := s.Catalog.Newest(q.Name); isKnown {
+			return object.AskFirst
+		}
+	}
+	return object.AskIfLasts
 }
 
-// isOverruled reports whether another request's excerpt has shown a deletion of the name, or an
-// owner of the host name, that a view lacks. x is nil for the box's own view.
-func (s *seeker) isOverruled(q *api.Query, x *object.Excerpt) bool {
+// isOverruled reports whether a view would take the box back from what another request's excerpt
+// has shown. x is nil for the box's own view. It is enough to get as far as the first such news,
+// or the readers of a busy name by two URLs would keep overruling each other.
+func (s *seeker) isOverruled(q *api.Query, topic object.Topic, x *object.Excerpt) bool {
 	position := s.Catalog.Position()
 	if x != nil {
 		position = x.AsOf
 	}
-	shown := s.Catalog.Shown(q.Host, q.Name, position)
-	switch {
-	case shown.IsDeleted && q.Version == 0 && !q.OnlySettings:
-		return true
-	case shown.Owner == nil:
-		return false
-	case x != nil:
-		return *shown.Owner != x.Terms.Owner
+	// A service is run by the box's own powers.
+	if !q.IsResolved {
+		bucket := q.Name.Bucket()
+		shown := s.Catalog.Shown(bucket, s.Catalog.Position()).Settings
+		if shown != nil && !reflect.DeepEqual(shown.Powers, s.Catalog.Bucket(bucket).Powers) {
+			return true
+		}
 	}
-	return *shown.Owner != s.Catalog.Terms(object.Topic{Host: q.Host}).Owner
+	if q.OnlySettings {
+		topic = object.Topic{Host: topic.Host}
+	}
+	at := s.Catalog.Overruling(topic, x)
+	if s.overruledAt == 0 {
+		s.overruledAt = at
+	}
+	return at != 0 && position < s.overruledAt
+}
+
+// mayBeErased reports whether the box has been told that a version which its view has is gone.
+func (s *seeker) mayBeErased(rec *object.Record) bool {
+	return s.Catalog.Overruling(object.Topic{Name: rec.Name, Version: rec.Version}, s.excerpt) != 0
 }
 
 // opinionOf is what an excerpt that the read can't go by says of the box's own catalogue.
@@ -98,13 +111,17 @@ func opinionOf(x *object.Excerpt, position object.Version) version.Opinion {
 	return version.Changed
 }
 
-// latestExcerpt is the newest that has all that a read looks up, or nil.
-func (s *seeker) latestExcerpt(q *api.Query, mayAsk bool) *object.Excerpt {
+// topicOf is all that a read looks up.
+func topicOf(q *api.Query) object.Topic {
 	topic := object.Topic{Name: q.Name, Version: q.Version}.With(slices.Concat(q.StandsFor, q.RestsOn)...)
 	if object.IsHostName(q.Host) {
 		topic.Host = q.Host
 	}
-	urgency := object.AskIfLasts
+	return topic
+}
+
+// latestExcerpt is the newest that has all of a read's topic, or nil.
+func (s *seeker) latestExcerpt(q *api.Query, topic object.Topic, urgency object.Urgency) *object.Excerpt {
 	var inUse *object.Excerpt
 	switch {
 	case q.Excerpt == nil:
@@ -114,10 +131,9 @@ func (s *seeker) latestExcerpt(q *api.Query, mayAsk bool) *object.Excerpt {
 	default:
 		// The excerpt has led the request to other names. Its next read may need the first ones.
 		topic = topic.With(q.Excerpt.Topic.Names()...)
-		urgency = object.AskNow
-	}
-	if !mayAsk {
-		urgency = object.AskNever
+		if urgency == object.AskIfLasts {
+			urgency = object.AskNow
+		}
 	}
 	x := s.Catalog.Excerpt(topic, urgency)
 	isOlder := x != nil && q.Excerpt != nil && x.AsOf < q.Excerpt.AsOf

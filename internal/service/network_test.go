@@ -230,6 +230,8 @@ func (v view) SetIf(ctx context.Context, key string, value []byte, _ string, _ [
 	return v.Set(ctx, key, value)
 }
 
+func (view) IsRevokedAhead(context.Context, string) bool { return false }
+
 func (v view) Setting(key string) ([]byte, bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -128,7 +128,7 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	grant, err := s.Keyring.Bearer(r.Header.Get("Authorization"))
+	grant, err := s.Keyring.Authenticate(r.Context(), r.Header.Get("Authorization"))
 	if err != nil {
 		return err
 	}

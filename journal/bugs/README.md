@@ -25,7 +25,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAHardwareClockThatRanSlowWhileItsMachineWasOffProlongsNoLink` |
 | [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
-| [late-box-is-not-told](late-box-is-not-told.md) | a late box that gets no excerpt serves what was erased, or after a restart what was closed | `TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion` |
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
 | [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |
@@ -86,6 +85,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [hls-lags-on-busy-cores](hls-lags-on-busy-cores.md) | the test of hls.js had a speed for its verdict |
 | [ipv6-rider-gets-no-boxes](ipv6-rider-gets-no-boxes.md) | a rider was offered no box, or one that it could not reach |
 | [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry |
+| [late-box-is-not-told](late-box-is-not-told.md) | a late box that got no excerpt served what was erased, or after a restart what was closed |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
 | [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |

@@ -1,7 +1,7 @@
 package doors
 
 import (
-	"errors"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,7 +16,6 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 var (
@@ -58,6 +57,8 @@ type round struct {
 	// given has the leader's answers to the probes, before the round's changes and after each.
 	given  [][]outcome
 	wasCut bool
+	// shown has, for each late box and probe, the earliest of given that may still be its answer.
+	shown [][]int
 }
 
 // playRound has the boxes hear nothing of some changes, and asks them as they lag, as they are cut
@@ -67,6 +68,9 @@ func (s *story) playRound() {
 	time.Sleep(version.VisibleIn)
 	r := &round{story: s, late: s.laggards(), probes: s.probes()}
 	r.given = append(r.given, s.at.askAll(r.probes))
+	for range r.late {
+		r.shown = append(r.shown, make([]int, len(r.probes)))
+	}
 	for range 3 { // which makes their answers ready
 		r.judgeAll("before the lag", mustBeCurrent)
 	}
@@ -86,6 +90,9 @@ func (s *story) playRound() {
 	if r.late[0].ledger.Fresh(s.Context()) {
 		s.Fatal("the boxes do not lag")
 	}
+	if s.random.IntN(3) == 0 {
+		r.judgeInACrowd()
+	}
 	r.judgeAll("as it lags", mustBeCurrent)
 	r.write(s.writes()...)
 
@@ -95,12 +102,21 @@ func (s *story) playRound() {
 		r.change()
 		time.Sleep(version.VisibleIn)
 		r.judgeAll("in a second cut", mustBeMarked)
+		restarted := pick(s, r.late[1:])
+		s.cutPower(restarted)
+		s.start(restarted)
+		r.judgeAll("after a restart in that", mustBeMarked)
 		s.world.Heal()
 	}
 	time.AfterFunc(time.Duration(s.random.IntN(1500))*time.Millisecond, func() { s.world.SetFilter(nil) })
 	r.judgeAll("as it catches up", mayBeOld)
 	time.Sleep(30 * time.Second)
 	r.write(pick(s, s.writes()))
+}
+
+func (r *round) judgeInACrowd() {
+	defer r.crowd(pick(r.story, r.late))()
+	r.judgeAll("in a crowd", mustNotBeOld)
 }
 
 func (r *round) change() { r.note(r.story.change()) }
@@ -117,16 +133,17 @@ type standard int
 const (
 	mayBeOld standard = iota
 	mustBeMarked
-	mustBeCurrent
+	mustNotBeOld
+	mustBeCurrent // and refuse nothing that exists
 )
 
 func (r *round) judgeAll(when string, want standard) {
 	var judging sync.WaitGroup
-	for _, b := range r.late {
+	for n, b := range r.late {
 		judging.Go(func() {
 			who := fmt.Sprintf("%s at position %d, offered %d, %s", b.Box, b.ledger.Position(), b.ledger.Advertised(), when)
 			for i, got := range b.askAll(r.probes) {
-				if fault := r.judge(i, got, want); got.status != 0 && fault != "" {
+				if fault := cmp.Or(r.judge(i, got, want), r.goesBack(&r.shown[n][i], i, got)); got.status != 0 && fault != "" {
 					r.Errorf("%s: %s\n%s: %+v\nnow: %+v", who, r.probes[i], fault, got, r.given[len(r.given)-1][i].answer)
 				}
 			}
@@ -156,12 +173,30 @@ func (r *round) judge(i int, got outcome, want standard) (fault string) {
 		return "no position gives this"
 	case want == mayBeOld || door == "preflight" || got.status >= http.StatusBadRequest && want == mustBeMarked:
 		return ""
-	case want == mustBeCurrent && got.status < http.StatusBadRequest && (door != "listing" || now.status != got.status):
+	case want >= mustNotBeOld && got.status < http.StatusBadRequest && (door != "listing" || now.status != got.status):
 		return "it is older than 10 s"
-	case want == mustBeCurrent && slices.Contains(neverRefused, door):
+	case want == mustNotBeOld && isDenial && got.isStale:
+		return "" // it tells a client that has no right nothing more
+	case want >= mustNotBeOld && slices.Contains(neverRefused, door):
 		return "it is a denial from over 10 s ago"
 	case got.status < http.StatusBadRequest && !got.isStale && door != "numbered" && got.version != now.version:
 		return "it is old, and not marked"
+	}
+	return ""
+}
+
+// goesBack says whether a box has served a probe from before what it has answered it by already.
+func (r *round) goesBack(earliest *int, i int, got outcome) (fault string) {
+	gives := func(then []outcome) bool { return then[i].answer == got.answer }
+	later := slices.IndexFunc(r.given[*earliest:], gives)
+	isFallback := slices.ContainsFunc(r.given[*earliest:], func(then []outcome) bool { return got.standsInFor(then[i].answer) })
+	door := r.probes[i].door
+	switch {
+	case got.status == http.StatusServiceUnavailable || door == "preflight" || door == "listing":
+	case later >= 0:
+		*earliest += later
+	case got.status < http.StatusBadRequest && !isFallback:
+		return "it has answered from a later position"
 	}
 	return ""
 }
@@ -201,153 +236,4 @@ func (r *round) newestVersions() map[object.Name]object.Version {
 		versions[rec.Name] = rec.Version
 	}
 	return versions
-}
-
-func TestABoxThatIsCutOffAgainServesADeletedFileByNoURL(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		s := &story{network: startNetwork(t, 1, dir)}
-		defer s.stop()
-		s.at = s.leader()
-		s.begin()
-		late := s.boxes[len(s.boxes)-1]
-		byAddress := probe{method: "GET", host: address, path: "/blue/terms.txt"}
-		byHost := probe{method: "GET", host: hosts[0], path: "/terms.txt"}
-		expect := func(p probe, status int) {
-			t.Helper()
-			if got := late.ask(p); got.status != status {
-				t.Errorf("%s got %+v, and not %d", p, got, status)
-			}
-		}
-		time.Sleep(version.VisibleIn)
-		expect(byHost, http.StatusOK)
-		s.starve(s.laggards())
-		_, err := s.at.Publisher.Delete(s.Context(), "blue/terms.txt", object.Condition{})
-		s.must(err)
-		time.Sleep(version.VisibleIn)
-		expect(byAddress, http.StatusNotFound)
-		s.world.IsolateSites(late.Site)
-		time.Sleep(time.Minute)
-		expect(byAddress, http.StatusNotFound)
-		expect(byHost, http.StatusServiceUnavailable)
-	})
-}
-
-func TestWhatOneExcerptHasShownToBeClosedIsServedByNoURLInASecondCut(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		s := &story{network: startNetwork(t, 1, dir)}
-		defer s.stop()
-		s.at = s.leader()
-		s.begin()
-		s.issueTokens()
-		late := s.boxes[len(s.boxes)-1]
-		revoked := s.tokens[0]
-		good := s.tokens[1]
-		expect := func(host, path string, status int) outcome {
-			t.Helper()
-			got := late.ask(probe{method: "GET", host: host, path: path})
-			if got.status != status {
-				t.Errorf("%s%.40s got %+v, and not %d", host, path, got, status)
-			}
-			return got
-		}
-		expectOthers := func(status int) {
-			t.Helper()
-			expect(address, "/docs/help.html", status)
-			expect(address, fmt.Sprint("/docs/terms.txt?version=", s.numbered[4].Version), status)
-			expect(address, "/green/help.html?"+revoked.links["green"], status)
-			expect(hosts[0], "/help.html", status)
-		}
-		time.Sleep(version.VisibleIn)
-		expectOthers(http.StatusOK)
-		s.starve(s.laggards())
-		s.configure("docs", object.BucketChange{Private: new(true)})
-		s.must(s.at.keyring.Revoke(s.Context(), revoked.publisher.AccessKey))
-		s.moveHost(hosts[0], "")
-		s.moveHost(hosts[0], "green")
-		time.Sleep(version.VisibleIn)
-		expect(address, "/docs/terms.txt", http.StatusUnauthorized)
-		expect(hosts[0], "/terms.txt", http.StatusUnauthorized)
-		s.world.IsolateSites(late.Site)
-		time.Sleep(time.Minute)
-		expectOthers(http.StatusServiceUnavailable)
-		expect(address, "/blue/help.html", http.StatusOK)
-		for _, bucket := range []string{"docs", "green"} {
-			got := expect(address, "/"+bucket+"/help.html?"+good.links[bucket], http.StatusOK)
-			if !strings.HasPrefix(got.caching, "private") {
-				t.Errorf("a good link to %s got %+v", bucket, got)
-			}
-		}
-	})
-}
-
-// servedInACrowd makes changes while a box lags, and lists the reads that it then serves, while so
-// many other names are wanted that those get no excerpts.
-func servedInACrowd(t *testing.T, change func(*story) []probe) (served error) {
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		s := &story{network: startNetwork(t, 1, dir)}
-		defer s.stop()
-		s.at = s.leader()
-		s.begin()
-		late := s.laggards()[0]
-		time.Sleep(version.VisibleIn)
-		s.starve(s.laggards())
-		closed := change(s)
-		time.Sleep(version.VisibleIn)
-		var crowd sync.WaitGroup
-		defer crowd.Wait()
-		crowd.Go(func() {
-			for i := range 15_000 {
-				late.ledger.Excerpt(object.Topic{Name: object.Name(fmt.Sprint("junk/", i))}, object.AskNow)
-				time.Sleep(time.Millisecond)
-			}
-		})
-		time.Sleep(time.Second)
-		for i, got := range late.askAll(closed) {
-			if got.status < http.StatusBadRequest {
-				served = errors.Join(served, fmt.Errorf("%s got %+v", closed[i], got))
-			}
-		}
-	})
-	return served
-}
-
-func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeWhatHasBeenClosed(t *testing.T) {
-	t.Parallel()
-	served := servedInACrowd(t, func(s *story) []probe {
-		s.configure("docs", object.BucketChange{Private: new(true)})
-		s.must(s.at.keyring.Revoke(s.Context(), s.tokens[0].publisher.AccessKey))
-		s.moveHost(hosts[0], "")
-		s.moveHost(hosts[0], "green")
-		return []probe{
-			{method: "GET", host: address, path: "/docs/help.html"},
-			{method: "GET", host: address, path: "/green/help.html?" + s.tokens[0].links["green"]},
-			{method: "GET", host: hosts[0], path: "/help.html"},
-		}
-	})
-	if served != nil {
-		t.Error(served)
-	}
-}
-
-// This is expected to fail: see journal/bugs/late-box-is-not-told.md.
-func TestKnownIssueACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "late-box-is-not-told", servedInACrowd(t, func(s *story) []probe {
-		rec := s.numbered[0]
-		path := fmt.Sprintf("/%s?version=%d", rec.Name, rec.Version)
-		s.laggards()[0].ask(probe{method: "GET", host: address, path: path}) // so that it has a copy
-		_, err := s.at.Publisher.Erase(s.Context(), rec.Name, rec.Version)
-		s.must(err)
-		// Each host name makes another topic, and any one may get a place by luck.
-		reads := make([]probe, 20)
-		for i := range reads {
-			reads[i] = probe{method: "GET", host: fmt.Sprint(i, ".example"), path: path}
-		}
-		return reads
-	}))
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -50,9 +51,10 @@ const (
 // A network has real boxes, from the ledger to the frontends, on simulated links and time.
 type network struct {
 	*testing.T
-	world   *peertest.World
-	boxes   []*box
-	running sync.WaitGroup
+	world *peertest.World
+	dir   string
+	seeds []roster.Member
+	boxes []*box
 	// readyHits counts the reads that got a ready answer.
 	readyHits atomic.Int64
 }
@@ -64,17 +66,23 @@ type box struct {
 	keyring *access.Keyring
 	gate    *private.Gate
 	web, s3 http.Handler
+	disk    *storetest.Disk
+	running sync.WaitGroup
 }
 
 func startNetwork(t *testing.T, seed uint64, dir string) *network {
-	n := &network{T: t, world: peertest.New(seed)}
+	n := &network{T: t, world: peertest.New(seed), dir: dir}
 	var members []roster.Member
 	for i := range trustedSites + 2 {
 		site := roster.Site(fmt.Sprint("s", min(i, trustedSites)))
 		members = append(members, roster.Member{Box: roster.Box(fmt.Sprint("b", i)), Site: site, Trusted: i < trustedSites, DiskBytes: diskBytes})
 	}
+	n.seeds = members[:trustedSites]
 	for _, m := range members {
-		n.start(m, members[:trustedSites], filepath.Join(dir, string(m.Box)))
+		b := &box{Member: m, disk: storetest.New(2 * diskBytes)}
+		n.must(os.MkdirAll(n.pathOf(b, "credentials"), 0o700))
+		n.start(b)
+		n.boxes = append(n.boxes, b)
 	}
 	time.Sleep(30 * time.Second) // for the voters to be chosen
 	return n
@@ -82,7 +90,9 @@ func startNetwork(t *testing.T, seed uint64, dir string) *network {
 
 func (n *network) stop() {
 	n.world.Close()
-	n.running.Wait()
+	for _, b := range n.boxes {
+		b.running.Wait()
+	}
 	time.Sleep(time.Minute) // for the last timers
 }
 
@@ -93,24 +103,37 @@ func (n *network) must(err error) {
 	}
 }
 
-func (n *network) start(self roster.Member, seeds []roster.Member, dir string) {
+func (n *network) pathOf(b *box, file string) string {
+	return filepath.Join(n.dir, string(b.Box), file)
+}
+
+// cutPower stops a box. Its copies lose what was not synced.
+func (n *network) cutPower(b *box) {
+	n.world.Kill(b.Box)
+	b.disk.LosePower(true)
+	b.running.Wait()
+	n.must(b.ledger.Close())
+}
+
+func (n *network) start(b *box) {
+	self := b.Member
 	net := n.world.Add(self)
 	log := slog.New(slog.DiscardHandler)
-	b := &box{Member: self}
 	var err error
-	b.ledger, err = ledger.Open(ledger.Config{Dir: dir, Net: net, Signer: signer{self.Trusted}, Found: len(n.boxes) == 0, Self: self, Seeds: seeds, Log: log})
+	b.ledger, err = ledger.Open(ledger.Config{
+		Dir: n.pathOf(b, "ledger"), Progress: ledger.Progress{Path: n.pathOf(b, "credentials/progress")},
+		Net: net, Signer: signer{self.Trusted}, Found: len(n.boxes) == 0, Self: self, Seeds: n.seeds, Log: log,
+	})
 	n.must(err)
 	parts := []func(context.Context) error{b.ledger.Run}
-	disk := storetest.New(2 * diskBytes).Mount()
-	config := core.Config{Net: net, Ledger: b.ledger, Disk: disk, Budget: store.NewBudget(diskBytes), IdleAfter: time.Hour, Log: log}
+	config := core.Config{Net: net, Ledger: b.ledger, Disk: b.disk.Mount(), Budget: store.NewBudget(diskBytes), IdleAfter: time.Hour, Log: log}
 	b.Copies, err = core.Assemble(config, func(_ string, part func(context.Context) error) { parts = append(parts, part) })
 	n.must(err)
 	services := n.openDoors(b, net, log)
 	for _, part := range parts {
-		n.running.Go(func() { _ = part(net.Context()) })
+		b.running.Go(func() { _ = part(net.Context()) })
 	}
-	n.running.Go(func() { services.Run(net.Context()) })
-	n.boxes = append(n.boxes, b)
+	b.running.Go(func() { services.Run(net.Context()) })
 }
 
 // openDoors wires the frontends as package box does. No module here is WebAssembly, so no call needs a worker.

@@ -93,6 +93,8 @@ func (s *story) probes() (all []probe) {
 			probe{door: "publisher's S3 read", method: "GET", host: address, path: file, isS3: true, keys: &c.publisher, needsATrusted: true},
 			probe{door: "S3 listing", method: "GET", host: address, path: "/" + bucket, isS3: true, keys: &c.publisher, needsATrusted: true},
 			probe{door: "listing", method: "GET", host: address, path: "/-/versions" + file, bearer: c.observer.Token},
+			probe{door: "signing", method: "POST", host: address, path: "/-/sign/" + bucket + "/?for=1h", bearer: c.publisher.Token, needsATrusted: true},
+			probe{door: "log", method: "GET", host: address, path: "/-/stderr/" + module, bearer: c.publisher.Token, needsATrusted: true},
 			probe{door: "call", method: "POST", host: address, path: "/-/run/" + module + "?" + c.links[bucket]},
 		)
 		for _, host := range []string{address, hosts[0]} {
@@ -168,6 +170,9 @@ func (b *box) ask(p probe) outcome {
 		got.origins = h.Get("Access-Control-Allow-Origin")
 		got.body = w.Body.String()
 	}
+	if p.door == "signing" {
+		got.body = "" // each link is new
+	}
 	if w.Code == http.StatusServiceUnavailable {
 		got.body = w.Body.String() // to say why
 	}
@@ -191,9 +196,7 @@ func (b *box) askAll(probes []probe) []outcome {
 var unasked = map[string]string{
 	"-/boxes": "it confirms its host name with the leader", "web.confirmHost": "for /-/boxes",
 	"web.checkPurgeSpelling": "it only refuses a purge",
-	"-/sign/":                "a link names its token, which each read tests",
-	"-/stderr/":              "it gives what is in boxes' memory", "service.serveStderr": "for /-/stderr/",
-	"web.restage": "a rollback has caught up first", "s3.repeat": "so has an undo", "s3.creationDates": "so has a list of buckets",
+	"web.restage":            "a rollback has caught up first", "s3.repeat": "so has an undo", "s3.creationDates": "so has a list of buckets",
 	"s3.newestOrOrigins": "the gate tests a write's condition",
 	// A module that runs needs a worker process, and so real time.
 	"service.read": "it runs", "service.list": "it runs", "service.newestRecord": "it runs",
@@ -207,7 +210,7 @@ var lookUps = map[string]string{
 	"s3.open": "S3", "s3.resolve": "S3", "s3.openForClient": "S3", "s3.bucketExists": "S3",
 	"s3.serve": "S3 listing", "s3.walk": "S3 listing",
 	"service.serveCall": "call", "service.newest": "call", "service.versionFor": "call", "service.compileAfresh": "call",
-	"service.holds": "call", "service.IsModule": "signed path",
+	"service.serveStderr": "log", "service.holds": "call", "service.IsModule": "signed path",
 }
 
 func TestTheSeededTestAsksByEveryDoor(t *testing.T) {

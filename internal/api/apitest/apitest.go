@@ -214,6 +214,9 @@ func (b *Box) ForgottenSize(name object.Name) int64 { return b.ForgottenSizes[na
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 
+// IsRevokedAhead implements access.Settings.
+func (*Box) IsRevokedAhead(context.Context, string) bool { return false }
+
 // AwaitFresh implements api.Catalog.
 func (*Box) AwaitFresh(context.Context) bool { return true }
 

@@ -23,6 +23,8 @@ type Settings interface {
 	SetIf(ctx context.Context, key string, value []byte, other string, otherValue []byte) error
 	Setting(key string) ([]byte, bool)
 	Settings(prefix string) map[string][]byte
+	// IsRevokedAhead reports whether a token has been revoked by an entry that the box has yet to get. It may wait to be told.
+	IsRevokedAhead(ctx context.Context, id string) bool
 }
 
 // An entry is a grant as the ledger holds it.
@@ -40,7 +42,27 @@ type Keyring struct {
 // New makes a Keyring. secret is the one that trusted boxes share, or nil on an ordinary box.
 func New(settings Settings, secret []byte) *Keyring { return &Keyring{settings, secret} }
 
-// Bearer checks the value of an Authorization header.
+// Authenticate is how a door takes an Authorization header. It is Bearer, and then CheckAhead.
+func (k *Keyring) Authenticate(ctx context.Context, authorization string) (Grant, error) {
+	grant, err := k.Bearer(authorization)
+	if err == nil {
+		err = k.CheckAhead(ctx, grant)
+	}
+	if err != nil {
+		return Grant{}, err
+	}
+	return grant, nil
+}
+
+// CheckAhead refuses a grant that has been revoked, even if the box is behind. It may wait to be told.
+func (k *Keyring) CheckAhead(ctx context.Context, g Grant) error {
+	if k.settings.IsRevokedAhead(ctx, g.ID) {
+		return object.Refuse(object.Unauthenticated, "token %s was revoked", g.ID)
+	}
+	return k.Recheck(g)
+}
+
+// Bearer checks the value of an Authorization header, by the box's own catalogue alone.
 func (k *Keyring) Bearer(authorization string) (Grant, error) {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	token = strings.TrimSpace(token)

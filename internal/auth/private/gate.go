@@ -47,8 +47,8 @@ type Config struct {
 	Fresh func(context.Context) bool
 	// Regained, if set, refuses while the box lacks settings that it once knew.
 	Regained func(context.Context) error
-	// Shown, if set, is what any excerpts from beyond a position have said of a name.
-	Shown     func(host string, name object.Name, beyond object.Version) object.Shown
+	// Shown, if set, is what any excerpts from beyond a position have said of a bucket.
+	Shown     func(bucket string, beyond object.Version) object.Shown
 	Authority Authority
 	Clock     Clock
 	Keyring   *access.Keyring
@@ -133,18 +133,24 @@ func (g *Gate) Admit(name object.Name, p api.Proof) error {
 // admitAsShown refuses whoever another request's excerpt, newer than the gate's view, would keep
 // out. isPrivate is whether that has made the name private.
 func (g *Gate) admitAsShown(name object.Name, p api.Proof) (isPrivate bool, err error) {
-	if g == nil || g.cfg.Shown == nil {
+	isPrivate, revoked := g.shown(name)
+	if !isPrivate && (len(revoked) == 0 || !g.IsPrivate(name)) {
 		return false, nil
 	}
-	shown := g.cfg.Shown("", name, max(g.asOf, g.cfg.Position()))
-	if !shown.IsPrivate && (len(shown.Revoked) == 0 || !g.IsPrivate(name)) {
-		return false, nil
-	}
-	newer := &Gate{cfg: g.cfg, verified: g.verified, revoked: shown.Revoked}
+	newer := &Gate{cfg: g.cfg, verified: g.verified, revoked: revoked}
 	if _, err := newer.admit(name, p); err != nil {
 		return false, object.ErrTooFarBehind
 	}
-	return shown.IsPrivate, nil
+	return isPrivate, nil
+}
+
+// shown is what excerpts that are newer than the gate's view have said of a name, and of tokens.
+func (g *Gate) shown(name object.Name) (isPrivate bool, revoked []string) {
+	if g == nil || g.cfg.Shown == nil {
+		return false, nil
+	}
+	shown := g.cfg.Shown(name.Bucket(), max(g.asOf, g.cfg.Position()))
+	return shown.Settings != nil && shown.Settings.IsPrivate(name), shown.Revoked
 }
 
 // admit also reports whether it was a link that covered the name. What a request says outright counts before its cookies.
@@ -235,7 +241,7 @@ func Uncacheable(h http.Header) {
 
 // MaySee refuses to tell a token's bearer anything about a private bucket's names, unless it could read them.
 func (g *Gate) MaySee(by access.Grant, name object.Name) error {
-	if !g.IsPrivate(name) {
+	if isShownPrivate, _ := g.shown(name); !isShownPrivate && !g.IsPrivate(name) {
 		return nil
 	}
 	return by.MayPublish(name.Bucket())
@@ -247,8 +253,7 @@ func (g *Gate) MayReadAll(bucket string, p api.Proof) bool {
 	if !g.IsPrivate(all) {
 		return false
 	}
-	_, err := g.admit(all, p)
-	return err == nil
+	return g.Admit(all, p) == nil
 }
 
 // A ModuleTest tells a service's module, which a link calls and never fetches. The record answers a read that was spelt so.

@@ -1,6 +1,7 @@
 package private
 
 import (
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -30,10 +31,11 @@ func (g *Gate) RightOf(name object.Name, p api.Proof) Right {
 
 // CheckToken refuses a right whose token has been revoked, or none at all if the name has become private.
 func (g *Gate) CheckToken(name object.Name, r Right) error {
+	isShownPrivate, revoked := g.shown(name)
 	switch {
-	case r.Token == "" && g.IsPrivate(name):
+	case r.Token == "" && (isShownPrivate || g.IsPrivate(name)):
 		return object.Refuse(object.Unauthenticated, "bucket %s has become private", name.Bucket())
-	case r.Token != "" && g.cfg.Keyring.Revoked(r.Token):
+	case r.Token != "" && (slices.Contains(revoked, r.Token) || g.cfg.Keyring.Revoked(r.Token)):
 		return object.Refuse(object.Unauthenticated, "token %s was revoked", r.Token)
 	}
 	return nil

@@ -236,7 +236,7 @@ func (fe *Frontend) whenFresh(next http.Handler) http.Handler {
 
 // admit refuses a request unless its token is allowed, and may see the name in its path.
 func (fe *Frontend) admit(allowed func(access.Grant) error, r *http.Request) (access.Grant, error) {
-	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	grant, err := fe.cfg.Keyring.Authenticate(r.Context(), r.Header.Get("Authorization"))
 	if err != nil {
 		return grant, err
 	}

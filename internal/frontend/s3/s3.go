@@ -249,7 +249,7 @@ func (c *call) authenticate(public bool) error {
 	if err == nil {
 		c.grant = grant
 		c.payloadHash = claim.PayloadHash
-		return nil
+		return c.Keyring.CheckAhead(c.ctx, grant)
 	}
 	// If only the date is wrong, the box's own clock may be to blame.
 	if _, current := c.Catalog.Date(); !current {

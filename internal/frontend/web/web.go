@@ -159,7 +159,7 @@ func (fe *Frontend) authenticate(r *http.Request) (access.Grant, error) {
 	if err := api.AwaitToken(r.Context(), fe.cfg.Catalog, fe.cfg.Keyring, access.IDIn(authorization)); err != nil {
 		return access.Grant{}, err
 	}
-	return fe.cfg.Keyring.Bearer(authorization)
+	return fe.cfg.Keyring.Authenticate(r.Context(), authorization)
 }
 
 // admit returns when a write may go ahead, and its body be read. u says what will become of that.

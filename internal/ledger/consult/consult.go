@@ -7,12 +7,17 @@
 //
 //	consult.go  this box's own excerpts
 //	share.go    answers, as they are signed, merged and passed down
-//	shown.go    what they have shown to be closed, for requests that get none
+//	told.go     those that had news, which the box never goes back from
+//	facts.go    what counts as news, and as going back
+//	file.go     how they outlast a restart
 //	upgrade.go  what stands in for them beside the build of format 5
 package consult
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,12 +62,22 @@ type Config struct {
 	Parent func() roster.Box
 	// IsCurrent reports whether this box is trusted, and had everything no more than MaxLag ago.
 	IsCurrent func() bool
+	// CompleteAt is the last time by which the catalogue is known to have all that was committed.
+	CompleteAt func() time.Time
+	// Origin tells this ledger from any other.
+	Origin func() uint64
+	// Path is the file that has what the box was told. It should outlast the catalogue's disk.
+	Path string
+	Log  *slog.Logger
 }
 
 // A Catalog is this box's own.
 type Catalog interface {
+	Position() object.Version
 	Summary() catalog.Summary
 	Excerpt(topic object.Topic, historyID uint64) *object.Excerpt
+	Terms(object.Topic) object.Terms
+	digestCatalog
 }
 
 // A Service asks this box's questions, and answers or passes on other boxes'.
@@ -71,15 +86,18 @@ type Service struct {
 	sharing
 	own, first places
 	toAsk      chan errand
+	told       *told
 	// foreseen is replaced, and never changed. It is nil while the box has no excerpt.
 	foreseen atomic.Pointer[[]object.HistorySpan]
-	// untold is when the box last asked for a digest, and got one.
-	untold atomic.Pointer[time.Time]
+	// lostTrackAt is the start at which the file was found damaged, until that has been made up for.
+	lostTrackAt atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	topics *lru.LRU[string, *wanted]
-	shown  shown
-	// furthest is the highest position of any excerpt in topics, and lastWanted the last call of Excerpt that asked.
+	tokens wanted
+	// answered is when a trusted box last signed an answer that came here.
+	answered time.Time
+	// furthest is the highest position of any excerpt that the box has, and lastWanted the last call of Excerpt that asked.
 	furthest   object.Version
 	lastWanted time.Time
 	// heads has the furthest position that the box knew of in each of the last seconds, oldest first.
@@ -88,68 +106,172 @@ type Service struct {
 
 // A wanted is a topic that a read has lately looked up.
 type wanted struct {
-	// due is when to ask next.
-	due     time.Time
+	// due is when to ask next, and failed when a question last ended with no excerpt.
+	due, failed time.Time
+	// asking is closed when the question that is open ends. It is nil if there is none.
+	asking  chan struct{}
 	excerpt *object.Excerpt
+	// needs is the serial that must be synced before a read goes by the excerpt.
+	needs uint64
 }
 
-// An errand is a question that has been given a place.
+// An errand is a question that has been given a place, or needs none.
 type errand struct {
-	topic object.Topic
-	place places
+	question question
+	about    *wanted
+	place    places
 }
 
 // New makes a Service, and registers its handler.
 func New(c Config) *Service {
-	s := &Service{Config: c, own: make(places, maxQuestions), first: make(places, maxFirst)}
-	s.toAsk = make(chan errand, maxQuestions+maxFirst)
+	s := &Service{Config: c, own: make(places, maxQuestions), first: make(places, maxFirst), told: newTold()}
+	s.toAsk = make(chan errand, maxQuestions+maxFirst+1)
 	s.topics, _ = lru.NewLRU[string, *wanted](maxTopics, nil) // fails only for a size below one
-	s.shown = newShown()
 	s.sharing.init()
+	if err := s.load(); err != nil {
+		c.Log.Warn("this box can't tell what it has answered from, so it answers nothing until it reaches a leader", "err", err)
+		s.lostTrackAt.Store(new(time.Now()))
+	}
 	wire.Handle(c.Net, peer.KindLedgerExcerpt, s.answer)
 	c.Net.Handle(peer.KindLedgerDigest, s.answerDigest)
 	return s
 }
 
-// Excerpt gives the last about a topic, or nil. It does not block: call it again, and there may
+// Excerpt gives the best about a topic, or nil. It does not block: call it again, and there may
 // be one. An excerpt outlasts its Until for as long as it is ahead of the catalogue, so that a box
 // which is cut off again does not go back from what it has served.
 func (s *Service) Excerpt(topic object.Topic, urgency object.Urgency) *object.Excerpt {
 	if urgency == object.AskNever && s.foreseen.Load() == nil || checkTopic(topic) != nil {
 		return nil
 	}
+	last := s.want(topic, urgency)
+	if last != nil && s.Overruling(topic, last) == 0 {
+		return last
+	}
+	for _, x := range s.told.covering(topic, s.Catalog.Position()) {
+		if s.Overruling(topic, x) == 0 {
+			return x
+		}
+	}
+	return last
+}
+
+// want has a topic asked about when that is due, and gives its last excerpt if a read may go by that.
+func (s *Service) want(topic object.Topic, urgency object.Urgency) *object.Excerpt {
 	key := string(wire.Encode(topic))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	about, known := s.topics.Get(key)
-	if urgency == object.AskNever && !known {
+	if !known && urgency == object.AskNever {
 		return nil
 	}
-	if urgency == object.AskNever {
-		return about.excerpt
-	}
-	now := time.Now()
-	s.lastWanted = now
 	if !known {
 		about = new(wanted)
 		s.topics.Add(key, about)
 	}
+	if urgency != object.AskNever {
+		s.askIfDueLocked(about, key, urgency)
+	}
+	if about.needs > s.told.synced.Load() {
+		return nil
+	}
+	return about.excerpt
+}
+
+func (s *Service) askIfDueLocked(about *wanted, key string, urgency object.Urgency) {
+	now := time.Now()
+	s.lastWanted = now
 	if now.Sub(about.due) > excerptLife {
 		about.due = now
 		if urgency == object.AskIfLasts {
 			about.due = now.Add(patience)
 		}
 	}
+	var least object.Version
+	if about.excerpt != nil && now.Sub(about.failed) > retryAfter {
+		least = s.Overruling(about.excerpt.Topic, about.excerpt)
+	}
+	if about.asking != nil || now.Before(about.due) && least == 0 {
+		return
+	}
 	place := s.own
-	if urgency == object.AskFirst {
+	hasPlace := place.take()
+	if !hasPlace && urgency == object.AskFirst {
 		place = s.first
+		hasPlace = place.take()
 	}
-	if !now.Before(about.due) && place.take() {
-		about.due = now.Add(excerptLife / 2)
-		own, _ := wire.Decode[object.Topic]([]byte(key)) // the request's strings are in a buffer that will be reused
-		s.toAsk <- errand{topic: own, place: place}      // it has room for as many as there are places
+	if hasPlace {
+		topic, _ := wire.Decode[object.Topic]([]byte(key)) // the request's strings are in a buffer that will be reused
+		s.sendLocked(errand{question: question{Topic: topic, Least: least}, about: about, place: place})
 	}
-	return about.excerpt
+	if !hasPlace || now.Sub(about.failed) < excerptLife {
+		s.askForTokensLocked()
+	}
+}
+
+func (s *Service) askForTokensLocked() {
+	if s.tokens.asking == nil && !time.Now().Before(s.tokens.due) {
+		s.sendLocked(errand{question: tokensQuestion, about: &s.tokens})
+	}
+}
+
+func (s *Service) sendLocked(e errand) {
+	e.about.asking = make(chan struct{})
+	s.toAsk <- e // it has room for as many as there are places, and for the tokens
+}
+
+// Revoked lists the tokens that a trusted box has lately said are revoked. If none has, it gives
+// the question to wait for, unless the last has just failed: the box is then as good as cut off.
+func (s *Service) Revoked() (ids []string, asking <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.askForTokensLocked()
+	if x := s.tokens.excerpt; x != nil && time.Now().Before(x.Until) {
+		return x.Terms.Revoked, nil
+	}
+	if time.Since(s.tokens.failed) < excerptLife {
+		return nil, nil
+	}
+	return nil, s.tokens.asking
+}
+
+// IsAnswered reports whether a trusted box that is up to date has lately answered this one.
+func (s *Service) IsAnswered() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.answered) < excerptLife
+}
+
+// Overruling is the position of any excerpt that a read of a topic would go back from, if it went
+// by x, or by the catalogue if that is nil. Otherwise it is zero.
+func (s *Service) Overruling(topic object.Topic, x *object.Excerpt) object.Version {
+	if x != nil {
+		return s.told.overruling(topic, x.AsOf, func() *object.Excerpt { return x })
+	}
+	return s.told.overruling(topic, s.Catalog.Position(), func() *object.Excerpt { return s.Catalog.Excerpt(topic, 0) })
+}
+
+// Shown is what excerpts from beyond a position have said of who may read in a bucket.
+func (s *Service) Shown(bucket string, beyond object.Version) (said object.Shown) {
+	if k := s.told.about(fact{Kind: ofBucket, Text: bucket}, beyond); k != nil {
+		said.Settings = new(k.Excerpt.Bucket(bucket).Settings)
+	}
+	if k := s.told.about(fact{Kind: ofTokens}, beyond); k != nil {
+		said.Revoked = k.Excerpt.Terms.Revoked
+	}
+	return said
+}
+
+// IsAhead reports whether the box has been told news that its catalogue lacks.
+func (s *Service) IsAhead() bool { return s.told.isBeyond(0) && s.told.isBeyond(s.Catalog.Position()) }
+
+// HasLostTrack reports whether the box may have answered from excerpts that it has since lost.
+func (s *Service) HasLostTrack() bool {
+	since := s.lostTrackAt.Load()
+	if since != nil && s.CompleteAt().After(*since) && s.lostTrackAt.CompareAndSwap(since, nil) {
+		s.told.wakeWriter()
+	}
+	return s.lostTrackAt.Load() != nil
 }
 
 // Foreseen has the history spans of the furthest excerpt that follows this box's history.
@@ -163,53 +285,90 @@ func (s *Service) Foreseen() []object.HistorySpan {
 // Review is called every second, with the furthest position that a signed head has shown. It
 // forgets the excerpts once the catalogue has overtaken them all, and no read wants them.
 func (s *Service) Review(head object.Version) {
-	position := s.Catalog.Summary().Mark.Position
+	completeAt := s.CompleteAt()
+	position := s.Catalog.Position()
+	s.HasLostTrack()
+	s.told.forget(position, completeAt)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	copy(s.heads[:], s.heads[1:])
 	s.heads[headsKept] = max(head, position)
-	if s.furthest <= position && time.Since(s.lastWanted) > excerptLife && s.topics.Len() > 0 {
+	isOvertaken := s.furthest <= position || completeAt.After(s.answered.Add(excerptLife)) && !s.told.isBeyond(0)
+	if isOvertaken && time.Since(s.lastWanted) > excerptLife && (s.topics.Len() > 0 || s.furthest > 0) {
 		s.topics.Purge()
-		s.shown = newShown()
 		s.forgetAnswers()
 		s.foreseen.Store(nil)
+		s.furthest = 0
 	}
 }
 
 // Run asks this box's questions until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.keepSynced(ctx) })
 	for {
 		select {
 		case e := <-s.toAsk:
-			asking.Go(func() { s.ask(ctx, e.topic, e.place) })
+			running.Go(func() { s.ask(ctx, e) })
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-func (s *Service) ask(ctx context.Context, topic object.Topic, place places) {
+func (s *Service) ask(ctx context.Context, e errand) {
 	began := time.Now()
-	defer place.leave(began)
+	q := e.question
+	if e.place != nil {
+		defer e.place.leave(began)
+		q.HistoryID = s.Catalog.Summary().HistorySpan.ID
+	}
 	s.mu.Lock()
 	least := s.heads[0]
 	s.mu.Unlock()
-	own := s.Catalog.Excerpt(topic, 0)
-	s.rememberTerms(wire.Encode(own.Terms), topic, false)
-	got, err := s.obtain(ctx, question{Topic: topic, HistoryID: s.Catalog.Summary().HistorySpan.ID}, nil)
+	s.rememberTerms(wire.Encode(s.Catalog.Terms(q.Topic)), q.Topic, false)
+	got, err := s.obtain(ctx, q, nil)
+	var h heard
+	switch {
+	case err != nil && !errors.Is(err, peer.ErrBusy) && s.Catalog.Summary().Format < catalog.Format6:
+		h = s.askOlderBuild(ctx, q.Topic)
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
-	if err != nil || got.excerpt.AsOf < least {
-		s.note(topic, nil, began.Add(retryAfter))
-		s.checkForOlderBuild(ctx)
-		return
+	case err == nil && got.excerpt.AsOf >= least:
+		h = s.compare(got)
 	}
+	s.note(e, h, began)
+}
+
+// A heard is how a question ended. It is zero if no trusted box answered.
+type heard struct {
+	signed time.Time
+	// excerpt is nil if the answer is of no use. needs is as in wanted.
+	excerpt *object.Excerpt
+	needs   uint64
+}
+
+// compare holds an answer against the box's own catalogue, and keeps whatever is news.
+func (s *Service) compare(got *shared) heard {
 	x := *got.excerpt
+	x.Entries = slices.Clone(x.Entries)
+	x.Staged = slices.Clone(x.Staged)
+	own := s.Catalog.Excerpt(x.Topic, 0)
 	x.Until = got.signed.Add(excerptLife)
 	x.IsUnchanged = x.ReadsAlike(own)
 	x.IsOurs = isInSameHistory(&x, s.Catalog.Summary().Here())
-	s.note(topic, &x, got.signed.Add(excerptLife/2))
+	h := heard{signed: got.signed, excerpt: &x}
+	if !x.IsOurs || x.AsOf <= own.AsOf {
+		return h
+	}
+	needs, hadRoom := s.told.take(&x, own, got.terms)
+	if !x.IsUnchanged {
+		h.needs = needs
+	}
+	if !x.IsUnchanged && !hadRoom {
+		h.needs = math.MaxUint64
+	}
+	return h
 }
 
 // isInSameHistory reports whether an excerpt is of the ledger that a box at some place follows. In
@@ -222,22 +381,31 @@ func isInSameHistory(x *object.Excerpt, here catalog.Place) bool {
 	return object.Epoch(here.Position) == object.Epoch(x.AsOf) && slices.ContainsFunc(x.Spans, isHere)
 }
 
-// note records how a question ended. The excerpt may be nil.
-func (s *Service) note(topic object.Topic, x *object.Excerpt, due time.Time) {
+// note records how a question ended.
+func (s *Service) note(e errand, h heard, began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	about, known := s.topics.Peek(string(wire.Encode(topic)))
-	if !known {
-		return
+	about := e.about
+	close(about.asking)
+	about.asking = nil
+	if h.signed.After(s.answered) {
+		s.answered = h.signed
 	}
-	about.due = due
+	x := h.excerpt
+	about.due = h.signed.Add(excerptLife / 2)
+	if x == nil || x.AsOf < e.question.Least || time.Now().After(x.Until) {
+		about.due = began.Add(retryAfter)
+		about.failed = time.Now()
+	}
 	if x == nil || about.excerpt != nil && about.excerpt.IsOurs && x.AsOf < about.excerpt.AsOf {
 		return
 	}
 	about.excerpt = x
-	if x.IsOurs {
-		s.shown.add(x)
-	}
+	about.needs = h.needs
+	s.foreseeLocked(x)
+}
+
+func (s *Service) foreseeLocked(x *object.Excerpt) {
 	if x.IsOurs && x.AsOf >= s.furthest {
 		s.furthest = x.AsOf
 		s.foreseen.Store(&x.Spans)

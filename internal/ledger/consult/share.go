@@ -23,8 +23,8 @@ const (
 	// passes on. Each keeps its place for questionGap at least, so a box sends at most 128 a second.
 	maxQuestions = 16
 	questionGap  = 250 * time.Millisecond
-	// maxFirst places, for 16 more a second, are kept for topics that a crowd must not hold up.
-	maxFirst = 4
+	// maxFirst places, for 32 more a second, are kept from a crowd of names that are made up.
+	maxFirst = 8
 	// maxSigning places bound a trusted box to 256 excerpts a second, however many children ask.
 	maxSigning = 64
 	// maxShared answers are more than a box can sign or be sent in shareLife.
@@ -44,7 +44,13 @@ type question struct {
 	Hops      uint   `cbor:"3,keyasint,omitempty"`
 	// Has are the hashes of terms that need not be sent.
 	Has []object.Hash `cbor:"4,keyasint,omitempty"`
+	// Least is a position that the asker has been told of. An answer from before it is of no use.
+	Least object.Version `cbor:"5,keyasint,omitempty"`
 }
+
+// tokensQuestion asks for the revoked tokens. It needs no place, since it is the same for every box.
+// So its answer also shows a box whose other questions are crowded out that a trusted box is in reach.
+var tokensQuestion = question{Topic: object.Topic{Name: "-/"}}
 
 // key is equal for the questions that one answer serves.
 func (q question) key() string {
@@ -70,15 +76,16 @@ type shared struct {
 	err     error
 	answer  answer
 	excerpt *object.Excerpt
+	terms   *knownTerms
 	// signed is no later than the signing, by this box's clock.
 	signed time.Time
 }
 
 // isSpent reports whether a question must be put anew.
-func (a *shared) isSpent() bool {
+func (a *shared) isSpent(least object.Version) bool {
 	select {
 	case <-a.done:
-		return a.err != nil || time.Since(a.signed) > shareLife
+		return a.err != nil || time.Since(a.signed) > shareLife || a.excerpt.AsOf < least
 	default:
 		return false
 	}
@@ -87,7 +94,15 @@ func (a *shared) isSpent() bool {
 // knownTerms are decoded once, so that all the excerpts of a site share its rules.
 type knownTerms struct {
 	encoded []byte
+	hash    object.Hash
 	terms   object.Terms
+}
+
+// decodeTerms takes terms that this box has encoded, or that a trusted box has signed.
+func decodeTerms(encoded []byte) *knownTerms {
+	known := &knownTerms{encoded: encoded, hash: object.Sum(encoded)}
+	known.terms, _ = wire.Decode[object.Terms](encoded) // a box of this protocol has encoded them
+	return known
 }
 
 // A termsKey says whose terms a topic has. isSent is false for those of this box's own catalogue.
@@ -161,9 +176,13 @@ func (s *Service) obtain(ctx context.Context, q question, toParent places) (*sha
 		get = s.sign
 	}
 	key := q.key()
+	if key == tokensQuestion.key() {
+		needed = nil
+		q.Least = 0
+	}
 	s.answersMu.Lock()
 	got, isKnown := s.answers.Get(key)
-	isFirst := !isKnown || got.isSpent()
+	isFirst := !isKnown || got.isSpent(q.Least)
 	if isFirst && needed != nil && !needed.take() {
 		s.answersMu.Unlock()
 		return nil, peer.ErrBusy
@@ -191,8 +210,8 @@ func (s *Service) obtain(ctx context.Context, q question, toParent places) (*sha
 // sign answers from this box's own catalogue.
 func (s *Service) sign(_ context.Context, q question, got *shared) (err error) {
 	got.excerpt = s.Catalog.Excerpt(q.Topic, q.HistoryID)
-	known, hash := s.rememberTerms(wire.Encode(got.excerpt.Terms), q.Topic, true)
-	got.answer = answer{Excerpt: wire.Encode(got.excerpt), Terms: known.encoded, TermsHash: hash}
+	got.terms = s.rememberTerms(wire.Encode(got.excerpt.Terms), q.Topic, true)
+	got.answer = answer{Excerpt: wire.Encode(got.excerpt), Terms: got.terms.encoded, TermsHash: got.terms.hash}
 	got.answer.Seal, err = s.Signer.Sign(got.answer.statement())
 	return err
 }
@@ -225,26 +244,25 @@ func (s *Service) askParent(ctx context.Context, q question, got *shared) error 
 	if err != nil || !slices.Equal(wire.Encode(x.Topic), wire.Encode(q.Topic)) {
 		return fmt.Errorf("ask %s for an excerpt: its answer is about another topic", parent)
 	}
-	known, _ := s.rememberTerms(a.Terms, q.Topic, true)
-	x.Terms = known.terms
-	a.Terms = known.encoded
+	got.terms = s.rememberTerms(a.Terms, q.Topic, true)
+	x.Terms = got.terms.terms
+	a.Terms = got.terms.encoded
 	got.answer = a
 	got.excerpt = &x
 	got.signed = got.signed.Add(-min(max(a.Age, 0), excerptLife))
 	return nil
 }
 
-// rememberTerms takes terms that this box has encoded, or that a trusted box has signed.
-func (s *sharing) rememberTerms(encoded []byte, topic object.Topic, isSent bool) (*knownTerms, object.Hash) {
+// rememberTerms is decodeTerms, once for each text.
+func (s *sharing) rememberTerms(encoded []byte, topic object.Topic, isSent bool) *knownTerms {
 	hash := object.Sum(encoded)
 	known, isKnown := s.terms.Get(hash)
 	if !isKnown {
-		known = &knownTerms{encoded: encoded}
-		known.terms, _ = wire.Decode[object.Terms](encoded) // a box of this protocol has encoded them
+		known = decodeTerms(encoded)
 		s.terms.Add(hash, known)
 	}
 	s.lastTerms.Add(termsKey{host: topic.Host, bucket: topic.Name.Bucket(), isSent: isSent}, hash)
-	return known, hash
+	return known
 }
 
 // termsFor gives, by their hashes, the encoded terms that a topic's answer is likeliest to have.

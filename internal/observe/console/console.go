@@ -101,7 +101,7 @@ func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry
 
 func (cfg Config) guarded(answer func(*http.Request, access.Grant) any) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		grant, err := cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+		grant, err := cfg.Keyring.Authenticate(r.Context(), r.Header.Get("Authorization"))
 		if err == nil {
 			err = grant.MayObserve()
 		}

@@ -20,7 +20,7 @@ type lag struct {
 	stuckAt atomic.Uint64
 	// isCutOff is set once they hear nothing more.
 	isCutOff atomic.Bool
-	// isUntold is set if the boxes above have a build with no excerpts.
+	// isUntold is set if their questions are crowded out.
 	isUntold atomic.Bool
 	// settings are bucket b's in each excerpt, and not in their own catalogues.
 	settings atomic.Pointer[object.Bucket]
@@ -75,10 +75,10 @@ func (laggingLedger) Terms(object.Topic) object.Terms {
 	return object.Terms{Buckets: []object.BucketTerms{{Name: "b"}}}
 }
 
-func (l laggingLedger) IsUntold() bool { return l.isUntold.Load() }
+func (l laggingLedger) IsAnswered() bool { return !l.isCutOff.Load() }
 
 func (l laggingLedger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Excerpt {
-	if urgency == object.AskNever || l.IsUntold() {
+	if urgency == object.AskNever || l.isUntold.Load() {
 		last, _ := l.excerpts.Load(topic.Name)
 		x, _ := last.(*object.Excerpt)
 		return x
@@ -183,7 +183,7 @@ func TestABoxThatIsCutOffAgainDoesNotGoBackFromAnExcerpt(t *testing.T) {
 	})
 }
 
-func TestALateBoxThatAnOlderBuildCannotTellRefusesUntilItIsCutOff(t *testing.T) {
+func TestALateBoxThatGetsNoExcerptRefusesUntilItIsCutOff(t *testing.T) {
 	behind(t, func(r *rig, late *lag) {
 		late.isUntold.Store(true)
 		r.publish("b/map", kb, "a0")

@@ -263,9 +263,11 @@ func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
 func (r *rig) Excerpt(object.Topic, object.Urgency) *object.Excerpt { return nil }
 
-func (r *rig) Shown(string, object.Name, object.Version) object.Shown { return object.Shown{} }
+func (r *rig) Shown(string, object.Version) object.Shown { return object.Shown{} }
 
-func (r *rig) IsUntold() bool { return false }
+func (r *rig) Overruling(object.Topic, *object.Excerpt) object.Version { return 0 }
+
+func (r *rig) IsAnswered() bool { return false }
 
 func (r *rig) Terms(object.Topic) object.Terms { return object.Terms{} }
 

@@ -27,19 +27,25 @@ func (c *inExcerpt) Newest(name object.Name) (object.Record, bool) {
 
 func (c *inExcerpt) At(name object.Name, v object.Version) (object.Record, bool) {
 	entry := c.excerpt.Entry(name)
-	isKept := func(v object.Version) bool {
-		return entry.Oldest != 0 && entry.Oldest <= v && v <= entry.Newest.Version
-	}
 	rec, found := c.excerpt.At(name, v)
-	if !found && isKept(v) {
+	if !found && entry.Keeps(v) {
 		return c.own.At(name, v)
 	}
-	// The box has no record of the versions in between, so its own newest stands in. A client that
-	// has seen beyond the box's position may have seen one of them.
+	// The box has no record of the versions in between, so the last that it had stands in. A client
+	// that has seen beyond that may have seen one of them.
 	position := c.own.Position()
 	own, _ := c.own.Newest(name)
-	if found && isKept(own.Version) && own.Version < rec.Previous {
-		rec.Stub = &object.Stub{Previous: own.Version, ReplacedAt: position + 1}
+	var last object.Stub
+	if len(entry.Earlier) < object.MaxEarlier { // or else the box may have served some that it has forgotten
+		last = object.Stub{Previous: own.Version, ReplacedAt: position + 1}
+	}
+	for _, earlier := range entry.Earlier {
+		if last.Previous < earlier.Version && earlier.Version < v {
+			last = object.Stub{Previous: earlier.Version, ReplacedAt: earlier.Version + 1}
+		}
+	}
+	if found && entry.Keeps(last.Previous) && last.Previous < rec.Previous {
+		rec.Stub = &last
 	}
 	return rec, found
 }

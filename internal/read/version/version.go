@@ -138,8 +138,10 @@ type LagSigns struct {
 	// Ahead is how far that excerpt, recent or not, is beyond the box's own position.
 	Ahead object.Version
 	// LacksView is set if an excerpt has led the request to names that it says nothing of, or has
-	// shown a deletion or a host name's owner that the read's view lacks.
+	// shown something that the read's view would go back from.
 	LacksView bool
+	// IsUnanswered is set if a trusted box is answering this box, and has not lately said anything of this read.
+	IsUnanswered bool
 	// Opinion is what an excerpt that the read can't go by says of the box's own catalogue.
 	Opinion Opinion
 }
@@ -292,7 +294,7 @@ func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
 
 // late reports whether a box that is not fresh may be in reach of newer entries all the same.
 func (e Evidence) late(position object.Version) bool {
-	owed := !e.JustRejoined && (e.Awake > justWoken || e.Opinion == Changed || e.Waited.Wall < EvidenceLife)
+	owed := !e.JustRejoined && (e.Awake > justWoken || e.Opinion == Changed || e.IsUnanswered || e.Waited.Wall < EvidenceLife)
 	return e.Advertised > position && owed || e.starvedOfNews()
 }
 
@@ -309,9 +311,9 @@ func (e Evidence) isSpared(q Query, c Catalog) bool {
 }
 
 // knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or it is
-// being answered and is too starved to ask. Any other box that can't catch up is as good as cut off, and serves as in a cut.
+// being answered and is too starved or crowded to ask. Any other box that can't catch up is as good as cut off, and serves as in a cut.
 func (e Evidence) knowsBetter(position object.Version) bool {
-	return e.Opinion == Changed || e.Starved && e.Advertised > position
+	return e.Opinion == Changed || e.IsUnanswered || e.Starved && e.Advertised > position
 }
 
 func (e Evidence) catchUp(position, to object.Version) Step {

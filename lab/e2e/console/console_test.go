@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -78,6 +79,8 @@ type settings = access.Settings
 type noSettings struct{ settings }
 
 func (noSettings) Setting(string) ([]byte, bool) { return nil, false }
+
+func (noSettings) IsRevokedAhead(context.Context, string) bool { return false }
 
 func TestFiveHundredSites(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,48 @@
+# What a late box was told
+
+## The problem
+[Excerpts](one-resolution.md) replaced loans, and three things were lost with them. Each had become a limit of promise 4, or [a known leak](bugs/late-box-is-not-told.md).
+- They were only in memory, and went by request. After a second cut or a restart a box went back, even from a deletion.
+- A read that was crowded out of the places for questions was served after 9 s, as if its box were cut off.
+- In mid-upgrade, a late box below the other build refused every read.
+
+An independent check also saw a late box sign a link for a revoked token. Its siblings were the service log, S3's calls on buckets and uploads, the admin port and the console:
+every door that takes a token and opens no name. A service could also read a private prefix for a token that the box had been told was revoked.
+
+## What there is now
+- An excerpt is cut into *facts*: a name, an erased number, a host name, a bucket, the revoked tokens, and its own URL. It is kept if it has news of any, and a read goes by it only once it is synced.
+  A view that would go back from a fact is not used. The read takes a kept excerpt that covers its URL, or asks again at once, or is refused.
+- A kept excerpt carries up to three records that earlier ones gave. If its bytes are behind a cut, the box falls back on those, and not on its own.
+- The box is not fresh until its catalogue has overtaken them. A lease is good for 7 s, so it could otherwise have gone back as it caught up.
+- One question, for the revoked tokens, is the same for every box, and needs no place. Any answer shows that a trusted box is in reach, and a read with no excerpt is then refused.
+  `Keyring.Authenticate` waits for it at a late box. Names that the box has get eight places of their own.
+- In mid-upgrade both builds use the older one's real digest, so each serves what has not changed.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Sync only a position for each name, and refuse below it. | Smaller, but after a restart it refuses all that has changed, which promise 4 says is served. |
+| One position for the whole box. | A second cut would refuse everything. |
+| Keep them beside the ledger, with a register among the credentials, as loans did. | Two syncs, and a lost disk loses them. |
+| **One file of frames among the credentials.** | Chosen. One sync serves all that came during the last. It is there only while the box is behind. If it rots, the box answers nothing until it reaches a leader. |
+| Answer any host name by a kept excerpt, if the box's own catalogue gives it to no bucket. | It would mix two positions. Only an address, and the bucket's own host names, are answered so. |
+| Send a late box a filter of all that has changed since its position. | Only reasoned about. Unchanged names would need no question, so a crowd would refuse none. But erasures and forgotten deletions leave no row to scan. |
+
+## Figures
+On real processes a venue missed 7 MB of the log, and healed at 0.5 Mbit/s. From 11 s later it was asked for seven unchanged things: files, a link, a site's pages and its redirect.
+Four had changed: a closed bucket, a deletion, a new host name and a new version. Each scene ran twice at most, on crowded cores.
+
+| scene | unchanged | changed |
+| --- | --- | --- |
+| the venue has this build, and the rest `3984dbec` | all served, where all had been refused | 503 |
+| the venue has `3984dbec`, and the rest this | the same | 503 |
+| all have this build | all served | as the leader answers, but 503 for a name that was never published |
+| then a second cut, and `SIGKILL` | all served | the same |
+
+`lab/doors` now restarts a box in its second cut, adds a crowd, asks for links and logs, and fails if a box goes back at any probe. It passed 30 seeds.
+
+**What it costs.** A box gets about 450 topics answered in an excerpt's life. If its readers want more real names than that, the rest now get 503 after 9 s, where they were served unchecked.
+
+**Wrong guesses.** Asking nothing while the lease held, so that the box could overtake its excerpts, left reads unanswered for 7 s. It now stops only while its confirmation is under 2.5 s old.
+If any newer fact overruled a read, two URLs of a busy name could starve each other. So a read need only get as far as the first news that it met.
