@@ -49,7 +49,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that is promised | `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` |
-| [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with every named holder gone, a reader finds only the stand-ins that it can work out | `TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld` |
 
 ## Limits
@@ -86,6 +85,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [ipv6-rider-gets-no-boxes](ipv6-rider-gets-no-boxes.md) | a rider was offered no box, or one that it could not reach |
 | [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry |
 | [late-box-is-not-told](late-box-is-not-told.md) | a late box that got no excerpt served what was erased, or after a restart what was closed |
+| [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with no leader and no named holder, a reader found only the first choices of stand-in |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
 | [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |

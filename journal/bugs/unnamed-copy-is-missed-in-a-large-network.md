@@ -7,8 +7,13 @@ Such a read gets an older version, marked stale, or 503. It never gets 404, whic
 
 **Cause.** Only holders are told of unnamed copies. A copy that was rescued from a demand copy, or made by a later choice after others had refused, is on a box that nobody else can name.
 
-**Open.** Telling every box is what overloaded a network of 4,000. The copy is named once there is a leader, and a trusted holder, the reader's site and gossip may find one sooner.
+**Fix.** Telling every box is what overloaded a network of 4,000. But every choice of stand-in comes from the copyset's sample of 64 boxes, and a rescued copy recruits stand-ins too.
+So with no leader, a search that is in vain asks up to eight more of that sample, after it has ended, and the next search asks those that had a copy.
+In simulation a twentieth choice was found in 4.6 s among 400 boxes, and in 11.7 s among 4,000. The earlier searches still miss it, which promise 4 allows.
+Many orphaned copysets share one allowance, so each takes longer. A rescued copy that could recruit no stand-in is found only by its site, and by gossip.
 
-**Test.** `TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox` in `internal/read/locate` is expected to fail.
+Registering each copy at boxes chosen by a hash was not built: it would cost every stand-in dials, in every cut, for a read that is rare.
 
-**Cost.** None.
+**Test.** `TestWithNoLeaderAReaderFindsAnyChoiceOfStandInAtAnySize` and `TestSearchesInVainSweepAtABoundedRate` in `internal/read/locate`.
+
+**Cost.** Two questions a second at most, from a box that has no leader and whose reads are failing.

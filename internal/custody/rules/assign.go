@@ -152,6 +152,17 @@ func (l Layout) LikelyStandIns(set object.Copyset) (boxes []roster.Box) {
 	return slices.Compact(boxes)
 }
 
+// PossibleStandIns lists every box that any choice of a copyset's stand-ins could fall on. The order is always the same.
+func PossibleStandIns(r *roster.Roster, set object.Copyset) (boxes []roster.Box) {
+	key := uint64(set.ID)
+	for _, m := range slices.Concat(Members(set.Former, r), sampleOf(r.Unmetered(), key, sampledBoxes), Sample(r, key, sampledBoxes)) {
+		if !slices.Contains(boxes, m.Box) {
+			boxes = append(boxes, m.Box)
+		}
+	}
+	return boxes
+}
+
 // ConsidersAll reports whether a network is so small that every box is considered as a stand-in.
 func ConsidersAll(r *roster.Roster) bool { return len(r.Members()) <= sampledBoxes }
 

@@ -81,6 +81,7 @@ type Locator struct {
 	vouched *lru.Cache[object.Version, time.Time]
 	canvass allowance
 	fill    fillCache
+	sweeps  sweeps
 	// rescues has the trusted holders that were lately turned to.
 	rescues *lru.Cache[object.Version, rescue]
 }
@@ -236,6 +237,7 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 			s.askNeighbours()
 		}
 		s.wait(0)
+		s.sweepOn()
 		return s.finding(), nil
 	}
 	select {

@@ -34,8 +34,9 @@ type town struct {
 	names      map[roster.Box][]roster.Box
 	announcers []roster.Box
 	// copyset, if it has an ID, is every version's.
-	copyset   object.Copyset
-	questions atomic.Int64
+	copyset      object.Copyset
+	questions    atomic.Int64
+	isLeaderless bool
 }
 
 func inTown(t *testing.T, sites int, play func(*testing.T, *town)) {
@@ -93,6 +94,8 @@ func (l ledger) FloorHolders(object.Record) []roster.Box { return append(l.named
 
 func (l ledger) Copyset(object.CopysetID) (object.Copyset, bool) { return l.copyset, l.copyset.ID != 0 }
 func (l ledger) Copysets() []object.Copyset                      { return []object.Copyset{l.copyset} }
+
+func (l ledger) HasLeader() bool { return !l.isLeaderless }
 
 func (w *town) find(v object.Version) ([]roster.Box, error) {
 	want := Want{Record: object.Record{Version: v, Size: 1}, Span: object.Span{Length: 1}}

@@ -35,6 +35,7 @@ type search struct {
 	answered       []roster.Box
 	mateBusy       bool
 	trustedHolders trustedHoldersAsked
+	orphans        []orphan
 }
 
 // An inquiry is a question, and the reply that it will fill in.

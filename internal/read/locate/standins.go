@@ -12,7 +12,7 @@ import (
 
 // With no leader, holders repair their copysets onto stand-ins that the ledger doesn't name. A
 // holder points to those. Once every holder is silent too, a reader works them out by the holders'
-// own rule.
+// own rule. The holders may have gone on to later choices, which sweep.go finds.
 
 const (
 	// fillLife is how long the boxes' fill is gone by. It stands still while there is no leader.
@@ -28,6 +28,7 @@ const (
 type Copysets interface {
 	Copyset(object.CopysetID) (object.Copyset, bool)
 	Copysets() []object.Copyset
+	HasLeader() bool
 }
 
 // A fillCache keeps the sum over all copysets, which is too dear to make for each read.
@@ -71,7 +72,8 @@ func (s *search) askStandIns() {
 		}
 		orphaned = append(orphaned, i)
 		if len(orphaned) <= maxWantsComputed {
-			for _, box := range s.likelyStandIns(set) {
+			s.orphans = append(s.orphans, orphan{want: i, set: set})
+			for _, box := range append(s.likelyStandIns(set), s.sweeps.found(set.ID)...) {
 				likely[box] = append(likely[box], i)
 			}
 		}

@@ -3,11 +3,11 @@ package locate
 import (
 	"errors"
 	"testing"
+	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // repairAndLoseHolders has one holder choose stand-ins for the other two, and then die as well.
@@ -59,11 +59,49 @@ func TestNoStandInIsAskedWhileAHolderAnswers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox(t *testing.T) {
-	var symptom error
-	inTown(t, 100, func(_ *testing.T, w *town) {
-		w.repairAndLoseHolders(1, 0)
-		_, symptom = w.find(1)
-	})
-	knownbug.Expect(t, "unnamed-copy-is-missed-in-a-large-network", symptom)
+func TestWithNoLeaderAReaderFindsAnyChoiceOfStandInAtAnySize(t *testing.T) {
+	for _, sites := range []int{100, 1000} {
+		inTown(t, sites, func(t *testing.T, w *town) {
+			w.isLeaderless = true
+			w.repairAndLoseHolders(1, 0)
+			layout := custody.Layout{Roster: w.members, Fill: map[roster.Box]int64{}, Silent: map[roster.Box]bool{"s2-0": true, "s2-1": true}}
+			refused := map[roster.Box]bool{reader: true}
+			layout.Unwilling = func(box roster.Box) bool { return refused[box] }
+			for range 20 {
+				for _, box := range layout.StandIns(w.copyset) {
+					refused[box] = true
+					w.holder, _ = w.members.Lookup(box)
+				}
+			}
+			began := time.Now()
+			for _, err := w.find(1); err != nil; _, err = w.find(1) {
+				if time.Since(began) > 30*time.Second {
+					t.Fatalf("among %d sites it has not found %s", sites, w.holder.Box)
+				}
+				time.Sleep(time.Second)
+			}
+			t.Log(sites, "sites:", time.Since(began), "and", w.questions.Load(), "questions")
+			time.Sleep(time.Hour)
+			w.mustFindTheHolder(t)
+		})
+	}
+}
+
+func TestSearchesInVainSweepAtABoundedRate(t *testing.T) {
+	questions := map[bool]int64{}
+	for _, isLeaderless := range []bool{false, true} {
+		inTown(t, 100, func(_ *testing.T, w *town) {
+			w.isLeaderless = isLeaderless
+			w.repairAndLoseHolders(1, 0)
+			w.holder = roster.Member{}
+			for range 100 {
+				_, _ = w.find(1) // which is in vain
+				time.Sleep(time.Second)
+			}
+			questions[isLeaderless] = w.questions.Load()
+		})
+	}
+	if more := questions[true] - questions[false]; more <= 0 || more > 250 {
+		t.Errorf("with no leader, 100 s of searches put %d more questions", more)
+	}
 }
