@@ -93,23 +93,28 @@ func ParseMachines(text string) (machines []Machine, err error) {
 }
 
 // Choose takes the so many least robbed machines, or with zero all that are fit, in their order.
-// Speed only breaks ties, since a slow machine is simply dealt less.
+// Speed only breaks ties, since a slow machine is simply dealt less. So is a robbed one, if too few are fit.
 func Choose(machines []Machine, count int) (chosen, spare []Machine, err error) {
-	sound := slices.DeleteFunc(slices.Clone(machines), func(m Machine) bool { return m.Stolen > usage.MostStolen })
-	if len(sound) < max(count, 1) {
-		return nil, nil, fmt.Errorf("only %d of the %d machines have under %.0f%% of their time stolen: add %d",
-			len(sound), len(machines), 100*usage.MostStolen, max(count, 1)-len(sound))
+	if count == 0 {
+		count = len(slices.DeleteFunc(slices.Clone(machines), func(m Machine) bool { return m.Stolen > usage.MostStolen }))
 	}
-	slices.SortStableFunc(sound, func(a, b Machine) int {
+	if count == 0 {
+		return nil, nil, fmt.Errorf("none of the %d machines has under %.0f%% of its time stolen", len(machines), 100*usage.MostStolen)
+	} else if count > len(machines) {
+		return nil, nil, fmt.Errorf("there are only %d machines: add %d", len(machines), count-len(machines))
+	}
+	best := slices.SortedStableFunc(slices.Values(machines), func(a, b Machine) int {
 		return cmp.Or(cmp.Compare(a.Stolen, b.Stolen), cmp.Compare(b.Cores, a.Cores))
-	})
-	best := sound[:cmp.Or(count, len(sound))]
+	})[:count]
 	for _, m := range machines {
-		if slices.Contains(best, m) {
-			chosen = append(chosen, m)
-		} else {
+		if !slices.Contains(best, m) {
 			spare = append(spare, m)
+			continue
 		}
+		if m.Stolen > usage.MostStolen {
+			m.Cores *= 1 - m.Stolen
+		}
+		chosen = append(chosen, m)
 	}
 	return chosen, spare, nil
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestARobbedMachineIsNeverChosenHoweverFast(t *testing.T) {
+func TestARobbedMachineIsChosenLastHoweverFastAndDealtWhatIsLeftOfIt(t *testing.T) {
 	machines, err := ParseMachines("robbed 0.3 20\nslow 0 4\n\nuntried\nfast 0.05 9\n")
 	if err != nil {
 		t.Fatal(err)
@@ -14,8 +14,16 @@ func TestARobbedMachineIsNeverChosenHoweverFast(t *testing.T) {
 	if got := fmt.Sprint(chosen, len(spare), err); got != "[slow 0.000 4.00 untried 0.000 8.00] 2 <nil>" {
 		t.Errorf("the choice was %s", got)
 	}
-	if _, _, err := Choose(machines, 4); err == nil {
-		t.Error("four machines were found among three sound ones")
+	chosen, _, _ = Choose(machines, 0)
+	if len(chosen) != 3 {
+		t.Errorf("the sound machines were %v", chosen)
+	}
+	chosen, _, _ = Choose(machines, 4)
+	if len(chosen) != 4 || chosen[0].String() != "robbed 0.300 14.00" {
+		t.Errorf("when all were needed, the choice was %v", chosen)
+	}
+	if _, _, err := Choose(machines, 5); err == nil {
+		t.Error("five machines were found among four")
 	}
 }
 
