@@ -26,6 +26,7 @@ import (
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/observe/usage"
+	"harborline.example/tidewater/internal/placement/expect"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/read/origin"
 	"harborline.example/tidewater/internal/roster"
@@ -58,6 +59,7 @@ type box struct {
 	delivery        *delivery.Delivery
 	repairer        *repair.Repairer
 	drainer         *drain.Drainer
+	expected        *expect.Holder
 	volume          *store.Dir
 	census          *census.Census
 	publisher       api.Publisher

@@ -36,6 +36,7 @@ func (b *box) wireCopies() (err error) {
 	b.census = copies.Census
 	b.repairer = copies.Repairer
 	b.drainer = copies.Drainer
+	b.expected = copies.Expected
 	b.fitBudget()
 	return nil
 }

@@ -105,6 +105,7 @@ func (b *box) health() diagnosis.Health {
 		Lost:              floor.Lost,
 		Unreachable:       floor.Unreachable,
 
+		Expected:       b.expected.Share(),
 		LostFoundBytes: lostFound,
 	}
 }

@@ -33,6 +33,9 @@ func status(in *invocation) *cobra.Command {
 			fmt.Fprintf(w, "Ledger   %s\n", describeLedger(s))
 			fmt.Fprintf(w, "Floor    %s\n", describeFloor(s))
 			fmt.Fprintf(w, "Disks    %s\n", describeDisks(s.Disks))
+			if len(s.Expected) > 0 {
+				fmt.Fprintf(w, "Expected %s\n", describeFills(s.Expected))
+			}
 			showRollout(w, s.Rollout, len(s.Members))
 			if s.Upgrading {
 				fmt.Fprintln(w, "         the upgrade ends once every box runs this build, or by 'tidewater upgrade finish'")

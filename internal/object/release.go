@@ -62,9 +62,10 @@ func SameFile(a, b Record) bool {
 
 // The files at the top of a deployed folder that say how the site is served.
 const (
-	HeadersFile   = "_headers"
-	RedirectsFile = "_redirects"
-	NotFoundPage  = "404.html"
+	HeadersFile     = "_headers"
+	RedirectsFile   = "_redirects"
+	NotFoundPage    = "404.html"
+	UnavailablePage = "503.html"
 )
 
 // IsRuleFile reports whether a key is one of the two that a deploy reads, and doesn't publish.

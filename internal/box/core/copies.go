@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/placement/expect"
 	"harborline.example/tidewater/internal/placement/orders"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/transport/liveness"
@@ -49,6 +50,7 @@ type Copies struct {
 	Census        *census.Census
 	Repairer      *repair.Repairer
 	Drainer       *drain.Drainer
+	Expected      *expect.Holder
 }
 
 // Assemble opens the disk, and wires the read path and custody to it.
@@ -65,6 +67,7 @@ func Assemble(cfg Config, add AddPart) (*Copies, error) {
 	c.wireDelivery(cfg, shelf)
 	c.wireCustody(cfg, shelf)
 	add("delivery", c.Delivery.Run)
+	add("expected content", c.Expected.Run)
 	add("keeper", c.TrustedHolder.Run)
 	add("repair", c.Repairer.Run)
 	add("drain", c.Drainer.Run)
@@ -86,6 +89,14 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 		Orders:    orders.New(cfg.Net, cfg.Ledger),
 	})
 	engine := c.Delivery.Engine
+	c.Expected = expect.NewHolder(expect.Config{
+		Net:       cfg.Net,
+		Ledger:    cfg.Ledger,
+		Budget:    cfg.Budget,
+		Cache:     c.Delivery.Fetcher.Cache,
+		Placement: engine,
+		Fill:      c.Delivery.Fetcher.Fill,
+	})
 	cfg.Ledger.Watch(func(change ledger.Change) {
 		switch {
 		case change.Successor.Version != 0:

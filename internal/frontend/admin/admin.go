@@ -21,6 +21,7 @@ import (
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/usage"
+	"harborline.example/tidewater/internal/placement/expect"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -41,6 +42,8 @@ type Config struct {
 	// Overview and Usage ask the other boxes.
 	Overview *overview.Overview
 	Usage    *usage.Reporter
+	// Expectations is the demand that operators have declared.
+	Expectations expect.Registry
 	// Certificate is the riders'.
 	Certificate *certificate.Sharer
 	// Ready reports whether the box has caught up and serves.
@@ -132,6 +135,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("POST /v1/upgrade/finish", fe.finalOrder(fe.finishUpgrade))
 	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
 	fe.routeDrains()
+	fe.routeExpectations()
 	fe.mux.Handle("POST /v1/vouch/{box}", fe.answer(administer, fe.vouch))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))
 	fe.routeRecovery()

@@ -65,6 +65,8 @@ type Status struct {
 	// Findings is what is wrong, worst first.
 	Findings []diagnosis.Finding `json:"findings"`
 	Rollout  diagnosis.Rollout   `json:"rollout"`
+	// Expected is how much each site has of all that it expects, if that is anything.
+	Expected map[roster.Site]placement.Fill `json:"expected,omitempty"`
 	// Upgrading says that the ledger keeps to its former rules, until every box runs this build or the operator finishes the upgrade.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// Fork is a box that has proved a fork. No version is made or erased until that is dismissed.
@@ -111,6 +113,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	}
 	return Status{
 		Findings:   found.Findings,
+		Expected:   found.Expected,
 		Rollout:    diagnosis.Versions(boxes),
 		Upgrading:  state.Upgrading,
 		Fork:       state.Fork,

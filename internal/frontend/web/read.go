@@ -90,7 +90,11 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 		fe.cfg.Tally.Read(&l.answer, err, time.Since(began))
 	}
 	if err != nil {
-		return fe.sendMissing(ctx, w, add, a, &l, err)
+		err = fe.sendMissing(ctx, w, add, a, &l, err)
+		if err != nil && object.AsRefusal(err).Reason == object.NotNow && acceptsHTML(from.Joined("Accept", ",")) {
+			return fe.sendUnavailable(ctx, w, add, a, &l, err)
+		}
+		return err
 	}
 
 	draft := fe.cfg.Ready.draft(a, &l)

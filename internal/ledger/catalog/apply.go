@@ -224,6 +224,9 @@ func (s *step) request(c Command, newest object.Record) Result {
 		}
 		s.Put(settings, c.Key, c.Value)
 		s.noteSetting(c.Key)
+		if c.Key == ExpectationsKey {
+			s.changes = append(s.changes, Change{Expectations: true})
+		}
 		return Result{}
 	case OpFormat:
 		return Result{}

@@ -214,4 +214,9 @@ type Change struct {
 	Reset bool
 	// Roster means that the members, or the revoked boxes, changed.
 	Roster bool
+	// Expectations means that the setting ExpectationsKey changed.
+	Expectations bool
 }
+
+// ExpectationsKey is the setting that lists the demand that operators have declared. No entry's effect depends on it.
+const ExpectationsKey = "expectations"

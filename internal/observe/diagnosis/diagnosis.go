@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"slices"
 
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -62,6 +63,8 @@ type Diagnosis struct {
 	Findings []Finding
 	Boxes    map[roster.Box]State
 	Sites    map[roster.Site]State
+	// Expected has the sites that expect anything.
+	Expected map[roster.Site]placement.Fill
 }
 
 // A kind of fault. They are listed worst first, and a cause before what may follow from it.
@@ -87,6 +90,7 @@ const (
 	full
 	trustedHoldersFull
 	fillingUp
+	outgrown
 	corrupt
 	wrongClock
 	notVoting
@@ -104,7 +108,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "keepers-full", "filling-up", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
+		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
 	}[k]
 }
 
@@ -131,6 +135,7 @@ type diagnosing struct {
 // Diagnose works out what is wrong.
 func Diagnose(v View) Diagnosis {
 	d := &diagnosing{View: v, Diagnosis: Diagnosis{Findings: []Finding{}, Boxes: map[roster.Box]State{}, Sites: map[roster.Site]State{}}}
+	d.Expected = map[roster.Site]placement.Fill{}
 	for _, b := range v.Boxes {
 		state := State{Label: "ok"}
 		if b.Health == nil {
@@ -153,6 +158,7 @@ func Diagnose(v View) Diagnosis {
 	d.findUnconfirmedRecovery()
 	d.findUpstream()
 	d.findFillingUp()
+	d.findOutgrown()
 	d.findAdopted()
 	d.Findings = append(d.Findings, slices.Concat(d.found[:]...)...)
 	return d.Diagnosis

@@ -2,6 +2,7 @@ package diagnosis
 
 import (
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -27,6 +28,8 @@ type Health struct {
 	Bare   int `cbor:"82,keyasint,omitempty" json:"kept_nowhere,omitempty"`
 	// Distrusted are the boxes that have claimed a floor copy, and could not show it to a trusted holder.
 	Distrusted []roster.Box `cbor:"83,keyasint,omitempty" json:"distrusted,omitempty"`
+	// Expected is its part of what its site expects, if that is anything.
+	Expected *placement.Share `cbor:"137,keyasint,omitempty" json:"-"`
 	// BelievedBytes is the disk that the roster gives it, if that is less than it was started with.
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.

@@ -2,6 +2,7 @@ package overview
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,6 +21,27 @@ func (o *Overview) Health(ctx context.Context, site roster.Site) ([]diagnosis.Bo
 	if err != nil {
 		return nil, Coverage{}, err
 	}
+	return o.askHealth(ctx, members)
+}
+
+// HealthOf is Health for some sites, which are in order.
+func (o *Overview) HealthOf(ctx context.Context, sites []roster.Site) ([]diagnosis.Box, error) {
+	all := o.cfg.Roster()
+	var members []roster.Member
+	for _, site := range sites {
+		members = append(members, all.In(site)...)
+	}
+	if len(members) <= MaxAsked {
+		boxes, _, err := o.askHealth(ctx, members)
+		return boxes, err
+	}
+	return slices.DeleteFunc(o.visitSites(ctx, sites), func(b diagnosis.Box) bool {
+		_, isChosen := slices.BinarySearch(sites, b.Site)
+		return !isChosen
+	}), ctx.Err()
+}
+
+func (o *Overview) askHealth(ctx context.Context, members []roster.Member) ([]diagnosis.Box, Coverage, error) {
 	answers, coverage, err := askDirectly[diagnosis.Health](ctx, o, members, peer.KindHealth, nil)
 	boxes := make([]diagnosis.Box, len(answers))
 	for i, health := range answers {

@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/tally"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -57,6 +58,8 @@ type Site struct {
 	Silent      []roster.Box `json:"silent,omitempty"`
 	// DistanceMs is the round trip from the box that drew the Picture, if it has measured one.
 	DistanceMs float64 `json:"distance_ms,omitempty"`
+	// Expected is how much it has of all that it expects, if that is anything.
+	Expected placement.Fill `json:"expected,omitzero"`
 	Traffic
 	Report
 }
@@ -93,6 +96,7 @@ func (o *Overview) Look(name object.Name, chosen roster.Site) Picture {
 		boxes = boxes[n:]
 		lines = lines[n:]
 		view.State = found.Sites[siteName]
+		view.Expected = found.Expected[siteName]
 		view.Copies = slices.DeleteFunc(slices.Clone(view.Copies), func(c WatchedCopy) bool { return c.Name != name })
 		p.Sites = append(p.Sites, view)
 		p.Decisions = append(p.Decisions, view.Decisions...)

@@ -83,6 +83,11 @@ func (o *Overview) startRoundLocked(now time.Time, members *roster.Roster, chose
 
 // VisitAll asks every site once, as many at a time as a round does. Any that it has no time for are left Unasked.
 func (o *Overview) VisitAll(ctx context.Context) []diagnosis.Box {
+	return o.visitSites(ctx, o.cfg.Roster().Sites())
+}
+
+// visitSites is VisitAll, but leaves the other sites Unasked.
+func (o *Overview) visitSites(ctx context.Context, sites []roster.Site) []diagnosis.Box {
 	began := time.Now()
 	members := o.cfg.Roster()
 	ctx, cancel := context.WithTimeout(ctx, visitAllTimeout)
@@ -91,12 +96,12 @@ func (o *Overview) VisitAll(ctx context.Context) []diagnosis.Box {
 	case o.visitingAll <- struct{}{}:
 		var visits errgroup.Group
 		visits.SetLimit(sitesPerRound)
-		for _, name := range o.ownSiteFirst(members.Sites()) {
+		for _, name := range o.ownSiteFirst(sites) {
 			o.mu.Lock()
 			s := o.siteLocked(name)
 			known := s.heard.After(began) || s.failed.After(began) // from the call that this one waited for
 			o.mu.Unlock()
-			if !known && ctx.Err() == nil {
+			if !known && ctx.Err() == nil && len(members.In(name)) > 0 {
 				visits.Go(func() error {
 					o.visit(ctx, s, members.In(name))
 					return nil

@@ -89,7 +89,9 @@ type Engine struct {
 	// firstRead signals a first read after a quiet spell, and mayFill that a prefetch has ended or a candidate has come.
 	firstRead, mayFill chan struct{}
 	// filling is the bytes of prefetches in no hurry that are under way.
-	filling   atomic.Int64
+	filling atomic.Int64
+	// expecting counts the fetches of what is expected that are under way.
+	expecting atomic.Int32
 	claimSets claimSets
 	log       decisionLog
 

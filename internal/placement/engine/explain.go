@@ -61,5 +61,8 @@ func (e *Engine) Explain(rec object.Record) (bytes int64, reason string) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.table.IsExpected(pieces[0]) {
+		return bytes, reasonExpected
+	}
 	return bytes, e.table.Explain(pieces[0], e.now())
 }

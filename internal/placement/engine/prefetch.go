@@ -94,7 +94,7 @@ func (e *Engine) fill() {
 	e.mu.Lock()
 	e.earnLocked()
 	e.mu.Unlock()
-	for e.filling.Load() < maxFillingBytes && !e.Overloaded() && e.mayGuess() {
+	for e.filling.Load() < maxFillingBytes && e.expecting.Load() == 0 && !e.Overloaded() && e.mayGuess() {
 		if _, busy := e.fetcher.Uplink(); busy || !e.Net.Budget().Allows(budget.Guess, costOf(1)) {
 			return
 		}

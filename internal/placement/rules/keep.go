@@ -72,6 +72,9 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 		a.trip = t.tripOut(e) // a box that isn't its lead can't tell that the site has it
 		saved += Cost(hintRate) * a.trip.saved(int64(e.bytes), 1, t.slow)
 	}
+	if t.isExpected(e) {
+		return expectedWorth, a
+	}
 	return Worth(float64(saved) / float64(max(e.bytes, object.BlockBytes))), a
 }
 
@@ -94,7 +97,7 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	}
 	e.awaited = false
 	worth, a := t.appraise(e)
-	return worth, e.lead || e.unread != 0 || a.reads >= leastSpareReads && worth >= rentMargin*t.rent
+	return worth, e.lead || t.isExpected(e) || e.unread != 0 || a.reads >= leastSpareReads && worth >= rentMargin*t.rent
 }
 
 // Outbid is the dissolve rule for a full disk: it names the poorest copy, if that is worth less than the bid.
@@ -107,7 +110,9 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 	for len(t.copies) > 0 {
 		e := &t.entries[t.copies[0]]
 		t.reappraise(e)
-		if e.slot == 0 {
+		if e.slot == 0 && t.isExpected(e) {
+			return p, false // so are all the others, and that says nothing of the rent
+		} else if e.slot == 0 {
 			// The poorest at any moment may be a dead segment, so the rent is the most that has lately been too little.
 			t.rent = max(min(e.worth, bid), t.rent*rentKeeps)
 			t.firstFill = 0

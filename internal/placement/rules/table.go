@@ -73,15 +73,17 @@ type entry struct {
 	// unclaimed is the clients' reads since claimedAt.
 	unclaimed uint32
 	claimedAt time.Duration
-	worth     Worth // when last reckoned, if it is held
-	slot      int32 // in Table.copies, if it is held
-	bytes     int32
-	index     uint16
-	folder    uint16
-	leadKey   object.LeadKey
-	floorMs   uint8
-	reporter  uint8 // the site that reported last
-	hint      Hint
+	// expectedUntil is the survey with whose end its lease lapses.
+	expectedUntil uint32
+	worth         Worth // when last reckoned, if it is held
+	slot          int32 // in Table.copies, if it is held
+	bytes         int32
+	index         uint16
+	folder        uint16
+	leadKey       object.LeadKey
+	floorMs       uint8
+	reporter      uint8 // the site that reported last
+	hint          Hint
 	// grade is how strong the hint is, if it is a site-mate's guess.
 	grade uint8
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
@@ -108,6 +110,9 @@ type Table struct {
 	// nearby is the round trip to the nearest other site that has a demand copy.
 	nearby func(object.Piece) (time.Duration, bool)
 	random *rand.Rand
+
+	// surveys counts those of what is expected that have ended.
+	surveys uint32
 
 	clock   tick
 	counted float64 // reads in all: the clock, without wrapping
@@ -376,7 +381,7 @@ func (t *Table) Review(now time.Duration) (idle []object.Piece) {
 		t.cursor = (t.cursor + 1) % len(t.entries)
 		e := &t.entries[t.cursor]
 		// It looks two reviews ahead, so that a copy is gone by the idle time and not soon after.
-		if now-e.active >= t.scales.Idle-2*t.scales.Review() {
+		if now-e.active >= t.scales.Idle-2*t.scales.Review() && !t.isExpected(e) {
 			idle = append(idle, e.piece())
 			continue
 		}

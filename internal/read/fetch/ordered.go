@@ -51,7 +51,7 @@ func (f *Fetcher) FetchUnsent(rec object.Record) {
 	f.step(func(now time.Duration) {
 		f.machine.Unfed(rec.Version)
 		for piece := range rec.Pieces() {
-			f.prefetchLocked(rec, piece, object.ChunksIn(rec.PieceSpan(piece).Length), machine.Soon, func(object.ChunkSet) {}, now)
+			f.prefetchLocked(machine.Want{Record: rec, Priority: machine.Soon}, piece, object.ChunksIn(rec.PieceSpan(piece).Length), func(object.ChunkSet) {}, now)
 		}
 	})
 }

@@ -19,7 +19,7 @@ func (f *Fetcher) nextRange(rec object.Record, span object.Span) []placement.Pre
 // expectLocked prefetches what nextRange gave. The requests leave with the read's own, and take the same way.
 func (f *Fetcher) expectLocked(rec object.Record, next []placement.Prefetch, now time.Duration) {
 	for _, p := range next {
-		f.prefetchLocked(rec, p.Piece.Index, p.Chunks, machine.Soon, func(object.ChunkSet) {}, now)
+		f.prefetchLocked(machine.Want{Record: rec, Priority: machine.Soon}, p.Piece.Index, p.Chunks, func(object.ChunkSet) {}, now)
 	}
 }
 
@@ -30,7 +30,9 @@ func (f *Fetcher) Prefetch(rec object.Record, piece int, chunks object.ChunkSet,
 	if soon {
 		priority = machine.Soon
 	}
-	f.step(func(now time.Duration) { f.prefetchLocked(rec, piece, chunks, priority, done, now) })
+	f.step(func(now time.Duration) {
+		f.prefetchLocked(machine.Want{Record: rec, Priority: priority}, piece, chunks, done, now)
+	})
 }
 
 // A prefetch waits for chunks only so that they are fetched.
@@ -52,13 +54,18 @@ func (p *prefetch) deliver(r machine.Result) {
 	}
 }
 
-func (f *Fetcher) prefetchLocked(rec object.Record, piece int, chunks object.ChunkSet, priority machine.Priority, done func(failed object.ChunkSet), now time.Duration) {
+// prefetchLocked completes a want for each of some chunks that the box lacks.
+func (f *Fetcher) prefetchLocked(want machine.Want, piece int, chunks object.ChunkSet, done func(failed object.ChunkSet), now time.Duration) {
+	rec := want.Record
 	p := &prefetch{done: done}
+	want.Waiter = p
+	want.Optional = true
 	hashes := object.ChunkHashes(f.Cache.InMemory(rec, machine.ChunkHashes).Data)
 	for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
 		if chunks.Has(chunk) && !f.Cache.Has(rec, chunk) {
 			p.left++
-			f.wantLocked(machine.Want{Waiter: p, Record: rec, Chunk: chunk, Priority: priority, Optional: true}, hashes, now)
+			want.Chunk = chunk
+			f.wantLocked(want, hashes, now)
 		}
 	}
 	if p.left == 0 {

@@ -76,6 +76,8 @@ export const siteTable = root => new Table(root, {
     {title: 'wait, p99', value: (site, picture) => waitMs(picture, [site], 0.99), cell: within},
     {title: 'uplink out', value: site => (answers(site) ? site.uplink_bytes ?? 0 : undefined), cell: bitRate},
     ...disk,
+    {title: 'expected', value: ({expected}) => expected && (expected.needed_bytes ? expected.held_bytes / expected.needed_bytes : 1), cell: (_, {expected}) =>
+      html('span', {class: expected.no_room_bytes ? 'bad' : '', title: expected.state}, `${bytes(expected.held_bytes)} of ${bytes(expected.needed_bytes)}`)},
     {title: 'round trip', value: site => site.distance_ms, cell: millis},
     {title: 'heard', value: site => (site.age_ms < 0 ? undefined : site.age_ms), cell: ms => `${ago(ms)} ago`},
   ],
