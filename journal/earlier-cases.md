@@ -15,3 +15,4 @@ Two refusals showed, and `3984dbec` has both.
   A copy that sends such a deploy again passes.
 - **`thief-fills-every-floor` passes as it is, but its thief no longer gets through a handshake.** With one that does, a publish got 503, "recorded, but no trusted box could get a copy", in seven runs of nine,
   and in eight of eight with `3984dbec`. The thief took no room, and repair ended. By the sizes, the trusted boxes' 4 MB are all but full. That cause was not confirmed.
+  A test of custody later showed one such: rivals counted on the same room at another trusted box. A publisher now has that room set aside before its commit, for one more round trip when its own disk is full.

@@ -10,6 +10,10 @@ const LostFound = "lost+found"
 // Their receipts refer to them, so they wait for no release, and are never put in LostFound for that.
 const AnswersKey = ".answers"
 
+// AnswersPastQuota is how far those may take a bucket past its quota, from the ledger's format 6,
+// so that a call which only removes files is not refused. It is 4,096 small ones in their hour.
+const AnswersPastQuota = 1 << 20
+
 // lostFoundKeyBytes has room for any name, and for what an adoption adds to it.
 const lostFoundKeyBytes = 2 * MaxKeyBytes
 

@@ -23,7 +23,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync has taken 20 s, every read is refused | `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestAHardwareClockThatRanSlowWhileItsMachineWasOffProlongsNoLink` |
-| [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 | `TestACallWithAKeyMayRemoveAFileAtAFullQuota` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
@@ -805,6 +804,7 @@ These were read from the code, or found since by testers, by attacks on the fixe
 | [js-watch-ends-behind-a-stale-redirect](js-watch-ends-behind-a-stale-redirect.md) | a cut ended a JavaScript watch of a redirected name for good |
 | [js-watch-is-silent-under-a-get-only-cors-rule](js-watch-is-silent-under-a-get-only-cors-rule.md) | in a browser, a watch never yielded if its bucket's CORS rule allowed only `GET` |
 | [js-watches-fill-the-browsers-connections](js-watches-fill-the-browsers-connections.md) | a page with many watches heard of versions late, and its reads waited |
+| [keyed-removal-is-refused-at-a-full-quota](keyed-removal-is-refused-at-a-full-quota.md) | a call that only removes gets 507 |
 | [kill-at-a-snapshot-forgets-the-break](kill-at-a-snapshot-forgets-the-break.md) | a box with no tenure that died as it took a snapshot deleted what restored voters had lost |
 | [labs-excuse-refusals](labs-excuse-refusals.md) | the lab and the simulation at size took no refused read for a violation |
 | [large-batch-evicts-tls-riders](large-batch-evicts-tls-riders.md) | under TLS a starved box began more newcomers than it had room for, and evicted honest riders |

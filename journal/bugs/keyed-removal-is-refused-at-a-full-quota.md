@@ -6,6 +6,8 @@
 
 **Cause.** Its answer is kept for retries, as a staged version, which counts toward the quota.
 
-**Open.** To exempt those answers would let any caller take room past the quota, so nothing was changed.
+**Fix.** To exempt those answers would let any caller take room without end. From format 6 they may pass the quota by 1 MiB in all, and each still goes after its hour.
 
-**Test.** `TestACallWithAKeyMayRemoveAFileAtAFullQuota` in `internal/service/transact` is expected to fail.
+**Test.** `TestACallWithAKeyMayRemoveAFileAtAFullQuota`, `TestOnlyCallsAnswersPassAQuotaAndOnlyByALittle`.
+
+**Cost.** Past about 4,000 such calls in an hour at a full quota, the rest still get 507.

@@ -40,6 +40,8 @@ type survey struct {
 	Awaited object.Version `cbor:"3,keyasint,omitempty"`
 	// CountLastTrash asks for LastTrash in the reply.
 	CountLastTrash bool `cbor:"4,keyasint,omitempty"`
+	// Reserve asks for room to be set aside, or given back.
+	Reserve reservation `cbor:"5,keyasint,omitzero"`
 }
 
 type surveyReply struct {
@@ -63,6 +65,8 @@ type surveyReply struct {
 	IsBehind bool `cbor:"6,keyasint,omitempty"`
 	// LastTrash is how many of the files that a rule erased no other trusted holder has.
 	LastTrash int `cbor:"9,keyasint,omitempty"`
+	// IsReserved says that it has set the room aside.
+	IsReserved bool `cbor:"11,keyasint,omitempty"`
 }
 
 // peers is what this trusted holder has last heard from each, itself included.
@@ -248,6 +252,7 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 		last := k.countLastTrash(ctx)
 		return surveyReply{LastTrash: last}, ctx.Err()
 	}
+	isReserved := question.Reserve != reservation{} && k.reserve(question.Reserve)
 	uploads := question.Uploads
 	if question.Verify.Version != 0 && k.reread(question.Verify) {
 		uploads = []object.UploadID{question.Verify.Upload}
@@ -272,6 +277,7 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 		}
 	}
 	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: trash.Bytes(), Unsound: unsound.Bytes(), Cleared: clearedSet.Bytes(), Room: k.room()}
+	reply.IsReserved = isReserved
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()

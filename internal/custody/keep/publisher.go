@@ -6,6 +6,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // FloorPublisher is what a Trusted holder needs of *publish.Publisher.
@@ -35,19 +36,26 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 		in.Body = body
 	}
 	var isBare bool
+	var reservedAt roster.Box
+	var upload object.UploadID
 	rec, err := p.PublishIf(ctx, in, func(draft object.Record) error {
 		members := k.cfg.Ledger.Roster()
 		isBare = k.isNeeded() && custody.IsExposed(draft, members) && len(custody.TrustedAmong(draft.Holders, members)) == 0
 		if !isBare || body.isWritten() {
 			return nil
 		}
-		_, err := k.findRoom(ctx, draft) // so that what can't be kept is not recorded either
+		var err error
+		upload = draft.Upload
+		reservedAt, err = k.reserveFirstCopy(ctx, draft) // so that what can't be kept is not recorded either
 		return err
 	})
+	if err != nil && reservedAt != "" {
+		k.endReservation(ctx, reservedAt, upload)
+	}
 	if err != nil || !isBare || body.install(rec) {
 		return rec, err
 	}
-	err = k.keepFirst(ctx, copyRequest{Record: rec, Urgent: true, Bytes: body.whole(rec.Size)}, body.isLate)
+	err = k.keepFirst(ctx, copyRequest{Record: rec, Urgent: true, Bytes: body.whole(rec.Size)}, reservedAt, body.isLate)
 	if err != nil {
 		// The record is committed, so there is nothing to settle.
 		return rec, &api.Unanswered{Err: api.ErrWithheld(rec.Version), Settle: func(context.Context) error { return nil }}

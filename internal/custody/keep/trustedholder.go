@@ -100,6 +100,8 @@ type TrustedHolder struct {
 	erasures erasures
 	arrivals arrivals
 
+	reservations reservations
+
 	// trimming guards trashRule, and is held until its verdict has been carried out.
 	trimming  turn
 	trashRule custody.TrashRule
@@ -121,6 +123,7 @@ func New(cfg Config) *TrustedHolder {
 	k.trimming = newTurn()
 	k.trashRule = custody.NewTrashRule(time.Now())
 	k.reproving = make(chan struct{}, 1)
+	k.reservations.stages = map[object.UploadID]reservedStage{}
 	k.work.init()
 	k.audits.init()
 	k.erasures.onFloor = map[object.UploadID]object.Record{}

@@ -163,6 +163,9 @@ func (s *step) admit(c Command) object.Reason {
 	if s.mayEvict(bucket) {
 		kept -= u.PulledBytes
 	}
+	if s.Format >= Format6 && c.Op == OpStage && c.Record.Name.Key() == object.AnswersKey {
+		kept -= object.AnswersPastQuota
+	}
 	if kept > room {
 		return object.NoRoom
 	}

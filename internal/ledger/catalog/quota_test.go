@@ -224,3 +224,17 @@ func TestAFileThatEvictsItsOwnNameAndIsNeverDeployedTakesNothingDown(t *testing.
 		}
 	}
 }
+
+func TestOnlyCallsAnswersPassAQuotaAndOnlyByALittle(t *testing.T) {
+	for format, want := range map[Format]object.Reason{Format5: object.NoRoom, Format6: 0} {
+		s := newSiteOf(t, format)
+		s.configure(object.BucketChange{QuotaBytes: new(int64(megabyte))})
+		s.answers(s.put("full", megabyte), 0)
+		stage := func(key string, size int64) Result {
+			return s.order(Command{Op: OpStage, Record: object.Record{Name: "app/" + object.Name(key), Size: size}})
+		}
+		s.answers(stage("file", 1), object.NoRoom)
+		s.answers(stage(object.AnswersKey, object.AnswersPastQuota), want)
+		s.answers(stage(object.AnswersKey, 1), object.NoRoom)
+	}
+}

@@ -86,10 +86,14 @@ func (fullLedger) Receipt(object.ReceiptID) (object.Receipt, bool) { return obje
 
 func TestACallWithAKeyMayRemoveAFileAtAFullQuota(t *testing.T) {
 	c := beginRun(t, fullLedger{}, Key{{}})
-	m := newMember(t.Context(), c, Changes{Removed: []string{"s/old"}}, nil)
-	c.bucket.form([]*member{m})
-	if m.err != nil && object.AsRefusal(m.err).Reason != object.NoRoom {
-		t.Fatal(m.err)
+	removal := newMember(t.Context(), c, Changes{Removed: []string{"s/old"}}, nil)
+	c.bucket.form([]*member{removal})
+	if removal.err != nil {
+		t.Error(removal.err)
 	}
-	knownbug.Expect(t, "keyed-removal-is-refused-at-a-full-quota", m.err)
+	write := newMember(t.Context(), c, Changes{Files: map[string][]byte{"s/new": nil}}, nil)
+	c.bucket.form([]*member{write})
+	if write.err == nil || object.AsRefusal(write.err).Reason != object.NoRoom {
+		t.Errorf("a write got %v", write.err)
+	}
 }

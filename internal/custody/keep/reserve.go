@@ -1,0 +1,114 @@
+package keep
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
+)
+
+// A publisher that can't keep a version itself has another trusted holder set room aside before the
+// record is committed. Otherwise rivals could all count on the same room, and be recorded with no
+// copy that is safe from thieves.
+
+const (
+	// reservationLife outlasts a commit. It matters only if the publisher has died.
+	reservationLife = time.Minute
+	// maxReservations bounds the open files. Beyond it a publisher goes by the room that is reported.
+	maxReservations = 1024
+)
+
+// A reservation is part of a survey. It is for an upload of so many bytes, or ends that if there are none.
+type reservation struct {
+	Upload object.UploadID `cbor:"1,keyasint"`
+	Size   int64           `cbor:"2,keyasint,omitempty"`
+}
+
+// reservations are the stages that this box has opened for other boxes' publishes.
+type reservations struct {
+	mu     sync.Mutex
+	stages map[object.UploadID]reservedStage
+}
+
+type reservedStage struct {
+	*stage
+	expiry *time.Timer
+}
+
+// take gives an upload's stage, which the caller must discard, or nil.
+func (r *reservations) take(upload object.UploadID) *stage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reserved, found := r.stages[upload]
+	if found {
+		reserved.expiry.Stop()
+		delete(r.stages, upload)
+	}
+	return reserved.stage
+}
+
+func (r *reservations) end(upload object.UploadID) {
+	if st := r.take(upload); st != nil {
+		st.discard()
+	}
+}
+
+func (r *reservations) add(upload object.UploadID, st *stage) (isAdded bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, isRepeat := r.stages[upload]; isRepeat || len(r.stages) >= maxReservations {
+		return false
+	}
+	r.stages[upload] = reservedStage{stage: st, expiry: time.AfterFunc(reservationLife, func() { r.end(upload) })}
+	return true
+}
+
+// reserve reports whether this box has set the room aside.
+func (k *TrustedHolder) reserve(r reservation) bool {
+	k.reservations.end(r.Upload)
+	if r.Size <= 0 || k.shelf.budget.Footprint(r.Size) > k.room() {
+		return false
+	}
+	st := k.stage(r.Size)
+	if st.err == nil && k.reservations.add(r.Upload, st) {
+		return true
+	}
+	st.discard()
+	return false
+}
+
+// reserveFirstCopy refuses a version that needs a trusted holder and has none. It gives the box that
+// has set room aside, if any has. One that has the room only in its trash, or is of an earlier
+// release, sets none aside.
+func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Record) (roster.Box, error) {
+	if k.mayGoUnkept(draft) {
+		return "", nil
+	}
+	candidates, err := k.findRoom(ctx, draft)
+	if err != nil {
+		return "", err
+	}
+	key := object.Version(binary.BigEndian.Uint64(draft.Upload[len(draft.Upload)-8:]))
+	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
+	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankTrustedHolders(others, key)) {
+		reply, _ := k.ask(ctx, m.Box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
+		if reply.IsReserved {
+			return m.Box, nil
+		}
+	}
+	_, err = k.findRoom(ctx, draft) // by what they have just said
+	return "", err
+}
+
+// endReservation gives back the room of a publish that has failed.
+func (k *TrustedHolder) endReservation(ctx context.Context, box roster.Box, upload object.UploadID) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tick)
+	defer cancel()
+	_, _ = k.ask(ctx, box, survey{Reserve: reservation{Upload: upload}}) // or else it expires
+}

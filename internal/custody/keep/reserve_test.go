@@ -1,0 +1,52 @@
+package keep_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+)
+
+func TestRivalsForTheLastRoomOnTrustedBoxesAreRefusedBeforeTheyAreRecorded(t *testing.T) {
+	scenarioOf(t, members(10_000, 4_000_000, 10_000), func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		time.Sleep(soon)
+		errs := make([]error, 24)
+		var rivals sync.WaitGroup
+		for i := range errs {
+			upload := n.Upload(200_000)
+			rivals.Go(func() { _, errs[i] = n.PublishKept(trustedHolders[0], upload) })
+		}
+		rivals.Wait()
+		acknowledged := 0
+		for _, err := range errs {
+			if err == nil {
+				acknowledged++
+			} else if object.AsRefusal(err).Reason != object.NoRoom {
+				t.Errorf("a publish got: %v", err)
+			}
+		}
+		if recorded := len(n.Log.Records()); recorded != acknowledged || recorded == 0 || recorded == len(errs) {
+			t.Errorf("of %d publishes, %d were acknowledged and %d recorded", len(errs), acknowledged, recorded)
+		}
+		time.Sleep(later)
+		expectHonestBudgets(t, n)
+	})
+}
+
+func TestARefusedPublishGivesBackTheRoomThatWasSetAsideForIt(t *testing.T) {
+	scenarioOf(t, members(10_000, roomy, 10_000), func(t *testing.T, n *custodytest.Network) {
+		n.Log.BeginKeeping()
+		time.Sleep(soon)
+		for range 10 { // of which some have no trusted box in their floor
+			unmet := n.Upload(200_000)
+			unmet.Condition = object.Condition{Present: true}
+			_, err := n.PublishKept(trustedHolders[0], unmet)
+			if kept := n.Box(trustedHolders[1]).Floor.Usage().Kept; err == nil || kept != 0 {
+				t.Fatalf("the publish got %v, and %d bytes are set aside", err, kept)
+			}
+		}
+	})
+}
