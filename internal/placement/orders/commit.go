@@ -45,7 +45,7 @@ func (o *StandingOrders) missLocked(rec object.Record) {
 	if r == nil || len(o.unsent) >= maxOrders {
 		return
 	}
-	if stands, _ := r.series.credit.Stands(o.now()); stands {
+	if isWanted, _ := o.isWantedLocked(r.id, r.series); isWanted {
 		o.stats.Missed++
 		o.unsent = append(o.unsent, rec.Version)
 		o.nudge()

@@ -45,6 +45,7 @@ func (o *StandingOrders) startCalls(ctx context.Context, calls *sync.WaitGroup) 
 			above:          r.above,
 			size:           r.series.size,
 		}
+		s.request.PeriodMs = uint32(r.series.renewalPeriod().Milliseconds())
 		for box := range r.shunned {
 			s.asked[box] = true
 		}
@@ -176,6 +177,11 @@ func (s *search) introductions(ctx context.Context, site roster.Site, level int)
 		return nil
 	}
 	a := s.call(ctx, registrar, peer.KindOrderRegister, request{Series: s.order.id, Speed: s.request.Speed, Level: level})
+	s.mu.Lock()
+	if a.IsRegistered && !slices.Contains(s.order.registrars, registrar) {
+		s.order.registrars = append(s.order.registrars, registrar)
+	}
+	s.mu.Unlock()
 	return slices.DeleteFunc(a.Others, func(r referral) bool { return placement.IsWider(float64(s.request.Speed), float64(r.Speed)) })
 }
 
@@ -207,6 +213,7 @@ func (s *search) settle(path []roster.Box) {
 	now := s.now()
 	former := r.parent()
 	r.isCalling = false
+	r.called = now
 	r.asking = ""
 	r.path = path
 	if r.parent() != former {
@@ -224,13 +231,17 @@ func (s *search) settle(path []roster.Box) {
 		clear(r.shunned) // any parent is better than none
 	}
 	if path == nil || s.net.Link(r.parent()).Unfit() {
-		r.callAt = now + min(renewEvery, reviewEvery<<r.failures)
+		r.callAt = now + min(leastRenewalPeriod, reviewEvery<<r.failures)
 		r.failures = min(r.failures+1, maxFailures)
 	} else {
-		r.callAt = (now + renewEvery).Truncate(renewEvery) // so a box's renewals share their packets and wake-ups
+		period := time.Duration(s.request.PeriodMs) * time.Millisecond
+		if path[0] != r.root.Box { // some box above has yet to find a parent, and may pick one below it
+			period = leastRenewalPeriod
+		}
+		r.callAt = (now + period).Truncate(leastRenewalPeriod) // so a box's renewals share their packets and wake-ups
 		r.failures = 0
 	}
 	if s.orders[r.id] == nil { // it lapsed meanwhile
-		s.sendEnd(r.id, r.parent())
+		s.sendLapse(r)
 	}
 }

@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// A child renews its order every renewEvery, and a parent forgets one that has not for leaseTime.
-	renewEvery = 5 * time.Second
-	leaseTime  = 3 * renewEvery
+	// A child renews its order once in about renewalBytes, but within these periods.
+	renewalBytes         = 512 << 10
+	leastRenewalPeriod   = 5 * time.Second
+	longestRenewalPeriod = 30 * time.Second
+	// endMargin allows for a parent's having had the news of a series sooner than its child.
+	endMargin = time.Second
 	// shunTime is how long a parent that has failed to send a version is not asked again.
 	shunTime = 30 * time.Second
 )
@@ -37,11 +40,14 @@ type standingOrder struct {
 	// above are the boxes to ask first when the parent is lost: those that were above this one, nearest first.
 	above   []roster.Box
 	shunned map[roster.Box]time.Duration
-	// A call is next due at callAt. isCalling is set while one is, and asking is the box that has yet to answer it.
-	callAt    time.Duration
-	isCalling bool
-	asking    roster.Box
-	failures  int
+	// registrars may be introducing this box to others.
+	registrars []roster.Box
+	// The last call ended at called, and the next is due at callAt. isCalling is set while one is,
+	// and asking is the box that has yet to answer it.
+	called, callAt time.Duration
+	isCalling      bool
+	asking         roster.Box
+	failures       int
 	// owed is how many versions must come in time to make up for those missed since firstMissed.
 	owed        int
 	firstMissed time.Duration
@@ -51,8 +57,15 @@ type standingOrder struct {
 
 type child struct {
 	placement.Branch
-	renewed time.Duration
-	below   []roster.Site
+	// until is when it is forgotten, unless it renews its order.
+	until time.Duration
+	below []roster.Site
+}
+
+// leaseFor is how long a parent keeps a child that renews its order once in a period. It outlasts a
+// renewal that is lost.
+func leaseFor(period time.Duration) time.Duration {
+	return 2*min(max(period, leastRenewalPeriod), longestRenewalPeriod) + leastRenewalPeriod
 }
 
 func (r *standingOrder) parent() roster.Box {
@@ -92,27 +105,27 @@ func (o *StandingOrders) callSoonLocked(r *standingOrder) {
 
 // isNeededLocked reports whether an order should stay, or else why not. Only the publisher keeps one for other sites'
 // sake alone, so no box can make another site's uplink take in what nobody there reads.
-func (o *StandingOrders) isNeededLocked(r *standingOrder) (isNeeded bool, reason string) {
-	now := o.now()
-	if !r.series.isGoing(now) && now-r.opened >= renewEvery { // a site-mate may have had the ledger's news first
+func (o *StandingOrders) isNeededLocked(r *standingOrder, now time.Duration) (isNeeded bool, reason string) {
+	if !r.series.isGoing(now) && now-r.opened >= leastRenewalPeriod { // a site-mate may have had the ledger's news first
 		return false, "nothing more is being published"
 	}
 	if slices.ContainsFunc(r.children, func(c child) bool { return c.Site == o.self.Site || r.root.Box == o.self.Box }) {
 		return true, ""
 	}
-	return r.series.credit.Stands(now)
+	return o.isWantedLocked(r.id, r.series)
 }
 
 func (o *StandingOrders) reviewOrderLocked(r *standingOrder) {
 	now := o.now()
-	r.children = slices.DeleteFunc(r.children, func(c child) bool { return now-c.renewed >= leaseTime })
+	r.children = slices.DeleteFunc(r.children, func(c child) bool { return now >= c.until })
 	maps.DeleteFunc(r.shunned, func(_ roster.Box, since time.Duration) bool { return now-since >= shunTime })
-	if isNeeded, reason := o.isNeededLocked(r); !isNeeded {
+	if isNeeded, reason := o.isNeededLocked(r, now); !isNeeded {
 		o.closeLocked(r, reason)
 		return
 	}
 	isFailing := len(r.path) > 0 && r.failures == 0 && o.net.Link(r.parent()).Unfit()
-	if now >= r.callAt || isFailing {
+	mayClimb := placement.IsWider(o.speed, r.joinedSpeed) && now-r.called >= leastRenewalPeriod
+	if now >= r.callAt || isFailing || mayClimb {
 		o.callSoonLocked(r)
 	}
 }
@@ -121,10 +134,19 @@ func (o *StandingOrders) reviewOrderLocked(r *standingOrder) {
 func (o *StandingOrders) closeLocked(r *standingOrder, reason string) {
 	delete(o.orders, r.id)
 	o.decideLocked(placement.Lapse, r, reason)
-	o.sendEnd(r.id, r.parent())
+	o.sendLapse(r)
 	for _, c := range r.children {
 		o.sendEnd(r.id, c.Box)
 	}
+}
+
+// sendLapse tells the boxes that would otherwise go on sending to this one, or referring others to it.
+func (o *StandingOrders) sendLapse(r *standingOrder) {
+	o.sendEnd(r.id, r.parent())
+	for _, registrar := range r.registrars {
+		o.net.Send(registrar, peer.Message{Kind: peer.KindOrderEnd, Body: wire.Encode(end{Series: r.id, Lapsed: true})})
+	}
+	r.registrars = nil
 }
 
 func (o *StandingOrders) sendEnd(id object.Series, to roster.Box) {

@@ -1,8 +1,11 @@
 package orders
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -284,6 +287,90 @@ func TestLongObjectsAreOrderedOnlyAfterSeveralAreReadInARow(t *testing.T) {
 		if received := readers[0].orders.Stats().ReceivedBytes; received > 0 {
 			t.Errorf("reads of every fourth object brought %d bytes by order", received)
 		}
-		mustHaveBeenSent(t, root.stream(longReadsInRow+1, readers), readers)
+		w.folder = "live/film"
+		mustHaveBeenSent(t, root.stream(4, readers), readers)
 	})
+}
+
+// browse publishes a page in each of many folders every five seconds. Each reader reads one page in so many.
+func (b *box) browse(rounds, folders int, readers []*box, oneIn int) {
+	random := rand.New(rand.NewPCG(1, uint64(b.position)))
+	for range rounds {
+		for folder := range folders {
+			b.folder = fmt.Sprint("pages/", folder)
+			rec := b.publish(5 * time.Second / time.Duration(folders))
+			for _, reader := range readers {
+				if random.IntN(oneIn) == 0 {
+					reader.orders.Read(&rec)
+				}
+			}
+		}
+	}
+}
+
+func TestABoxWhoseOrdersGoUnreadStopsPlacingThemButStillOrdersAStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		w.size = 2000
+		root := w.boxes[0]
+		readers := w.boxes[1:]
+		root.browse(20, 50, readers, 12)
+		w.takeCounts()
+		root.browse(20, 50, readers, 12)
+		if into, _ := w.takeCounts(); into["s1"] > 20*50*w.size/4 {
+			t.Errorf("%d of %d bytes were sent to a box that reads a twelfth of them", into["s1"], 20*50*w.size)
+		}
+		w.folder = "live/match"
+		mustHaveBeenSent(t, root.stream(5, readers), readers)
+	})
+}
+
+func TestAThinSeriesIsRenewedSeldomAndADeadChildIsStillForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		w.size = 2000
+		root := w.boxes[0]
+		readers := w.boxes[1:]
+		root.stream(10, readers)
+		var renewals atomic.Int32
+		w.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindOrder {
+				renewals.Add(1)
+			}
+			return m.Kind != peer.KindOrderEnd
+		})
+		for range 120 {
+			mustHaveBeenSent(t, root.stream(1, readers), readers)
+		}
+		if n := renewals.Load(); n > 5 {
+			t.Errorf("the order was renewed %d times in two minutes", n)
+		}
+		root.stream(120, nil)
+		if standing := root.orders.Stats().Standing; standing != 0 {
+			t.Error("the publisher still sends to a child whose goodbye was lost")
+		}
+	})
+}
+
+func TestShortOrdersDoNotFallOnThePublisherAsTheSitesGrow(t *testing.T) {
+	asked := map[int]int{}
+	for _, sites := range []int{160, 480} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newTown(t, sites, 1)
+			w.size = 50_000
+			root := w.boxes[0]
+			root.stream(2, nil)
+			w.takeCounts()
+			for readers := range slices.Chunk(w.boxes[1:], sites/8) {
+				root.stream(2, readers)
+				root.stream(6, nil)
+			}
+			_, handled := w.takeCounts()
+			asked[sites] = handled[root.name()]
+		})
+	}
+	t.Logf("the publisher's messages, by the number of sites: %v", asked)
+	if asked[480] > asked[160]*3/2 {
+		t.Error("they grew by more than half")
+	}
 }

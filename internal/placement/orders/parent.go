@@ -33,9 +33,9 @@ func (o *StandingOrders) answerOrder(_ context.Context, from roster.Member, q re
 		return answer{}, nil
 	}
 	c := child{
-		Branch:  placement.Branch{Box: from.Box, Site: from.Site, Speed: float64(q.Speed)},
-		renewed: o.now(),
-		below:   o.knownSites(q.Below),
+		Branch: placement.Branch{Box: from.Box, Site: from.Site, Speed: float64(q.Speed)},
+		until:  o.now() + leaseFor(time.Duration(q.PeriodMs)*time.Millisecond),
+		below:  o.knownSites(q.Below),
 	}
 	if from.Site == o.self.Site {
 		c.Speed = 0 // site-mates have one uplink
@@ -134,13 +134,25 @@ func (r *standingOrder) sitesBelow() (sites []roster.Site) {
 func (o *StandingOrders) hearEnd(_ context.Context, from roster.Member, e end) (struct{}, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if s, ok := o.known.Peek(e.Series); ok && e.Lapsed {
+		s.registered = slices.DeleteFunc(s.registered, func(g registration) bool { return g.Box == from.Box })
+	}
 	if r := o.orders[e.Series]; r != nil && r.parent() == from.Box {
-		r.path = nil
-		o.callSoonLocked(r)
+		o.loseParentLocked(r)
 	} else if r != nil {
 		r.dropChild(from.Box)
 	}
 	return struct{}{}, nil
+}
+
+// loseParentLocked looks for another, unless the order is about to lapse as the parent's has.
+func (o *StandingOrders) loseParentLocked(r *standingOrder) {
+	r.path = nil
+	if isNeeded, reason := o.isNeededLocked(r, o.now()+endMargin); !isNeeded {
+		o.closeLocked(r, reason)
+		return
+	}
+	o.callSoonLocked(r)
 }
 
 // A registration is a box that has asked a registrar for a parent, and so may be one.
@@ -150,7 +162,8 @@ type registration struct {
 	at    time.Duration
 }
 
-// register introduces a box to those that asked before it. The first to ask are kept, since they are nearest the root.
+// register introduces a box to those that asked before it. The first to ask are kept, since they are
+// nearest the root, until their orders lapse. Otherwise all who came later would fall on the publisher.
 func (o *StandingOrders) register(_ context.Context, from roster.Member, q request) (a answer, _ error) {
 	if len(q.Series.Path) > maxPathBytes || q.Level < 0 || q.Level >= maxLevels {
 		return a, object.Refuse(object.Malformed, "bad registration for a series")
@@ -172,6 +185,7 @@ func (o *StandingOrders) register(_ context.Context, from roster.Member, q reque
 	}
 	if len(a.Others) < placement.MaxFanout {
 		s.registered = append(s.registered, registration{referral: referral{Box: from.Box, Speed: q.Speed}, level: q.Level, at: now})
+		a.IsRegistered = true
 	}
 	return a, nil
 }

@@ -34,8 +34,9 @@ type town struct {
 
 	mu       sync.Mutex
 	position object.Version
-	// size is that of each segment.
+	// Each segment has size bytes, and is in folder.
 	size   int
+	folder string
 	signed map[string]bool
 	// into counts the bytes of parcels that have crossed each site's uplink, and handled each box's messages in and out.
 	into    map[roster.Site]int
@@ -56,7 +57,7 @@ type box struct {
 }
 
 func newTown(t *testing.T, sites, boxesPerSite int) *town {
-	w := &town{World: peertest.New(1), t: t, size: segmentBytes, signed: map[string]bool{}, into: map[roster.Site]int{}, handled: map[roster.Box]int{}}
+	w := &town{World: peertest.New(1), t: t, size: segmentBytes, folder: "live/match", signed: map[string]bool{}, into: map[roster.Site]int{}, handled: map[roster.Box]int{}}
 	t.Cleanup(w.Close)
 	for i := range sites * boxesPerSite {
 		site := roster.Site(fmt.Sprint("s", i/boxesPerSite))
@@ -171,7 +172,7 @@ func (b *box) sign() (u upload) {
 		u.chunks = append(u.chunks, chunk)
 		u.hashes = u.hashes.Add(chunk)
 	}
-	u.draft = object.Record{Name: object.Name("live/match/" + rand.Text()), Size: int64(b.size), Root: u.hashes.Root()}
+	u.draft = object.Record{Name: object.Name(b.folder + "/" + rand.Text()), Size: int64(b.size), Root: u.hashes.Root()}
 	rand.Read(u.draft.Upload[:])
 	u.draft.Upload = b.orders.Mark(u.draft)
 	u.intent = wire.Encode(ledger.Intent{Record: u.draft, Ticket: b.Ticket(30 * time.Second)})
@@ -189,25 +190,30 @@ func (w *town) commit(rec object.Record) object.Record {
 	return rec
 }
 
-// stream publishes a segment each second, which the readers then read. It returns the last.
-func (b *box) stream(segments int, readers []*box, holders ...*box) (rec object.Record) {
+// publish sends one segment to whoever has ordered it, and commits it after a while.
+func (b *box) publish(took time.Duration, holders ...*box) object.Record {
 	var floor []roster.Member
 	for _, holder := range holders {
 		floor = append(floor, holder.net.Self())
 	}
+	u := b.sign()
+	var label []byte
+	if cost, _ := b.orders.FloorCost(u.draft); cost != nil {
+		label = b.orders.Dispatch(u.draft, u.intent, u.hashes, u.chunks, floor)
+	}
+	for _, holder := range holders {
+		for index, chunk := range u.chunks {
+			holder.orders.Held(u.draft.Upload, label, index, chunk)
+		}
+	}
+	time.Sleep(took)
+	return b.commit(u.draft)
+}
+
+// stream publishes a segment each second, which the readers then read. It returns the last.
+func (b *box) stream(segments int, readers []*box, holders ...*box) (rec object.Record) {
 	for range segments {
-		u := b.sign()
-		var label []byte
-		if cost, _ := b.orders.FloorCost(u.draft); cost != nil {
-			label = b.orders.Dispatch(u.draft, u.intent, u.hashes, u.chunks, floor)
-		}
-		for _, holder := range holders {
-			for index, chunk := range u.chunks {
-				holder.orders.Held(u.draft.Upload, label, index, chunk)
-			}
-		}
-		time.Sleep(commitTime)
-		rec = b.commit(u.draft)
+		rec = b.publish(commitTime, holders...)
 		time.Sleep(100 * time.Millisecond)
 		for _, reader := range readers {
 			reader.orders.Read(&rec)

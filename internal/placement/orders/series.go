@@ -17,8 +17,6 @@ const (
 	leastQuiet = 15 * time.Second
 	// recentFor is how far behind a series' newest version a read may be, and still show that the next is wanted.
 	recentFor = 30 * time.Second
-	// longReadsInRow is how many successive versions must be read before long objects are ordered.
-	longReadsInRow = 3
 )
 
 // A series is what every box learns of one from the ledger and from its own readers.
@@ -32,8 +30,9 @@ type series struct {
 	// hasPlaylist is set for a folder in which a playlist is being rewritten.
 	hasPlaylist bool
 	credit      placement.Credit
-	// unread counts the versions since the last read here, and readsInRow the reads since one was skipped.
-	unread, readsInRow int
+	uptake      placement.Uptake
+	// uptake has counted every version after uncounted, up to counted.
+	uncounted, counted object.Version
 	// registered are the boxes that have asked this one, as a registrar, for a parent.
 	registered []registration
 }
@@ -46,6 +45,13 @@ type latest struct {
 
 func (s *series) isGoing(now time.Duration) bool {
 	return s.versions >= 2 && now-s.seen < min(seriesLife, max(leastQuiet, quietGaps*s.gap))
+}
+
+// renewalPeriod is how often an order of the series is renewed. A renewal only keeps a parent from
+// sending to a child that has died, so it is worth its messages once in so many bytes.
+func (s *series) renewalPeriod() time.Duration {
+	versions := renewalBytes / max(1, s.size)
+	return min(max(time.Duration(versions)*s.gap, leastRenewalPeriod), longestRenewalPeriod)
 }
 
 // seriesLocked finds a series, or begins one.
@@ -80,10 +86,11 @@ func (o *StandingOrders) noteChange(c ledger.Change) {
 	}
 	now := o.now()
 	s := o.seriesLocked(id)
-	s.credit.Charge(rec.Size)
 	if !rec.Staged {
+		o.countVersionLocked(rec, s)
 		s.add(rec, now)
 	}
+	s.credit.Charge(rec.Size)
 	if id.Rewrites && rec.Name.IsPlaylist() {
 		o.seriesLocked(object.Series{Path: rec.Name.Folder(), Publisher: id.Publisher}).hasPlaylist = true
 	}
@@ -96,23 +103,48 @@ func (s *series) add(rec *object.Record, now time.Duration) {
 		s.seen = now
 	}
 	s.versions++
-	s.unread++
 	s.newest = latest{name: rec.Name, version: rec.Version, unixMs: rec.PublishedUnixMs}
 	s.gap = max(now-s.seen, s.gap*7/8)
 	s.size = max(rec.Size, s.size*7/8)
 	s.seen = now
 }
 
-// countRead extends the row of reads, or begins another. One version may have come a moment before its turn.
-func (s *series) countRead() {
-	switch s.unread {
-	case 0: // another old version, which says nothing of the next
-	case 1, 2:
-		s.readsInRow++
-	default:
-		s.readsInRow = 1
+// expectedLocked is the chance that a series' next version is read, before it has a record of its own. It
+// also gives the box's record, if the series is of the kind that this is kept for.
+func (o *StandingOrders) expectedLocked(id object.Series, s *series) (float64, *placement.Uptake) {
+	switch {
+	case s.hasPlaylist || id.Rewrites && object.Name(id.Path).IsPlaylist():
+		return 1, nil
+	case !id.Rewrites && s.size > object.StartBytes:
+		// An order brings whole versions. Most readers of a long object take only its start, and
+		// its folder's next name has other readers.
+		return 0, nil
 	}
-	s.unread = 0
+	return o.uptake.Chance(1), &o.uptake
+}
+
+// countVersionLocked adds a new version to the records, if the reads here have paid for it.
+func (o *StandingOrders) countVersionLocked(rec *object.Record, s *series) {
+	now := o.now()
+	if isPaidFor, _ := s.credit.Stands(now); !isPaidFor || now-s.seen >= seriesLife {
+		return
+	}
+	if s.counted != s.newest.version {
+		s.uncounted = s.newest.version
+	}
+	s.counted = rec.Version
+	_, box := o.expectedLocked(rec.Series(), s)
+	s.uptake.Publish(box)
+}
+
+// isWantedLocked reports whether this box's own readers make a series worth an order, and why.
+func (o *StandingOrders) isWantedLocked(id object.Series, s *series) (isWanted bool, reason string) {
+	isPaidFor, reason := s.credit.Stands(o.now())
+	expected, _ := o.expectedLocked(id, s)
+	if isPaidFor && !placement.IsLikelyEnough(s.uptake.Chance(expected), o.orders[id] != nil) {
+		return false, "too few of its versions are read here"
+	}
+	return isPaidFor, reason
 }
 
 // Read counts a client's read of a version's start. Nil Orders count nothing.
@@ -132,16 +164,14 @@ func (o *StandingOrders) Read(rec *object.Record) {
 	if !ok || !isOrderable(rec) || s.newest.unixMs-rec.PublishedUnixMs > recentFor.Milliseconds() {
 		return
 	}
-	s.countRead()
-	// An order brings whole versions. Most readers of a long object take only its start, and its
-	// folder's next name has other readers, unless a playlist or a row of reads shows a stream.
-	if !id.Rewrites && !s.hasPlaylist && rec.Size > object.StartBytes && s.readsInRow < longReadsInRow {
-		return
+	if rec.Version > s.uncounted && rec.Version <= s.counted {
+		_, box := o.expectedLocked(id, s)
+		s.uptake.Read(box)
 	}
 	now := o.now()
 	s.credit.Read(rec.Size, now)
-	stands, reason := s.credit.Stands(now)
-	if !stands || !s.isGoing(now) || o.orders[id] != nil || o.openLocked(id, reason) == nil {
+	isWanted, reason := o.isWantedLocked(id, s)
+	if !isWanted || !s.isGoing(now) || o.orders[id] != nil || o.openLocked(id, reason) == nil {
 		return
 	}
 	// A player begins a little behind, and what was published meanwhile is too early for the order.

@@ -16,6 +16,8 @@ type request struct {
 	Below []roster.Site `cbor:"4,keyasint,omitempty"`
 	// Level is how many registrars the sender would ask after this one.
 	Level int `cbor:"5,keyasint,omitempty"`
+	// PeriodMs is how soon the sender will renew the order.
+	PeriodMs uint32 `cbor:"6,keyasint,omitempty"`
 }
 
 // An answer is to a request.
@@ -24,6 +26,8 @@ type answer struct {
 	Path []roster.Box `cbor:"1,keyasint,omitempty"`
 	// Others are boxes to ask instead.
 	Others []referral `cbor:"2,keyasint,omitempty"`
+	// IsRegistered says that a registrar will introduce the asker to others.
+	IsRegistered bool `cbor:"3,keyasint,omitempty"`
 }
 
 type referral struct {
@@ -35,6 +39,8 @@ type referral struct {
 // An end is a KindOrderEnd, by which a child leaves its parent, or a parent sends a child away.
 type end struct {
 	Series object.Series `cbor:"1,keyasint"`
+	// Lapsed tells a registrar that the sender has no order any more.
+	Lapsed bool `cbor:"2,keyasint,omitempty"`
 }
 
 // A part is a KindParcel: one chunk of an upload or, with no Data, word that the chunks are on their way.
