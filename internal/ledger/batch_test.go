@@ -109,8 +109,8 @@ func TestOnlyAnOrderedSeriesEndsABatchEarlyAndOnlyWhileItIsOrdered(t *testing.T)
 	simulate(t, busyShape(), func(n *network) {
 		defer n.keepBusy()()
 		var polls atomic.Int64
-		n.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
-			if from == leaf && m.Kind == peer.KindLedgerPoll {
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			if from == leaf && m.Kind == peer.KindLedgerPoll || to == leaf && m.Kind == peer.KindLedgerPush {
 				polls.Add(1)
 			}
 			return true
@@ -131,11 +131,11 @@ func TestOnlyAnOrderedSeriesEndsABatchEarlyAndOnlyWhileItIsOrdered(t *testing.T)
 		}
 		follow(true) // the wish climbs the tree
 		if slowest, rate := follow(true); slowest > 120*time.Millisecond || rate > 8 {
-			n.Errorf("with an order, a record took %v, and the box polled %.1f times a second", slowest, rate)
+			n.Errorf("with an order, a record took %v, and the box took %.1f batches a second", slowest, rate)
 		}
 		follow(false)
 		if _, rate := follow(false); rate > 3 {
-			n.Errorf("long after its order, the box polled %.1f times a second", rate)
+			n.Errorf("long after its order, the box took %.1f batches a second", rate)
 		}
 	})
 }

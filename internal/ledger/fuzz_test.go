@@ -27,7 +27,7 @@ func FuzzOrdinaryBox(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			world := peertest.New(1)
 			thief := world.Add(roster.Member{Box: "thief", Site: "b"})
-			kinds := []peer.Kind{peer.KindRaft, peer.KindLedgerPoll, peer.KindLedgerSnapshot, peer.KindLedgerStanding, peer.KindLedgerPropose, peer.KindLedgerSave, peer.KindLedgerNews, peer.KindLedgerHead}
+			kinds := []peer.Kind{peer.KindRaft, peer.KindLedgerPoll, peer.KindLedgerSnapshot, peer.KindLedgerStanding, peer.KindLedgerPropose, peer.KindLedgerSave, peer.KindLedgerNews, peer.KindLedgerPush, peer.KindLedgerHead}
 			for _, kind := range kinds {
 				thief.Handle(kind, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return data, nil })
 			}

@@ -48,5 +48,5 @@ func fetch(ctx context.Context, net peer.Network, box roster.Box, p poll) (Offer
 	if err != nil {
 		return Offer{}, fmt.Errorf("poll %s: %w", box, err)
 	}
-	return Offer{Position: a.Position, Run: a.Run, Forgotten: a.Forgotten, Led: a.Confirmed, OtherLedger: a.Origin != 0}, nil
+	return Offer{Position: a.Position, Run: a.Run.Run, Forgotten: a.Forgotten, Led: a.Confirmed, OtherLedger: a.Origin != 0}, nil
 }

@@ -67,12 +67,15 @@ func (p *roundPace) ownGap() time.Duration {
 	return p.slowedLocked(leastRoundGap)
 }
 
+// isLate reports whether work is waiting to run at this box.
+func (p *roundPace) isLate() bool { return p.lag != nil && p.lag() >= lateLag }
+
 func (p *roundPace) slowedLocked(gap time.Duration) time.Duration {
 	since := time.Since(p.sampled)
 	if since >= lagSampleGap {
 		p.sampled = time.Now()
 		p.slowdown = max(1, p.slowdown*math.Exp2(-since.Seconds()/slowdownHalfLife.Seconds()))
-		if p.lag != nil && p.lag() >= lateLag {
+		if p.isLate() {
 			p.slowdown = min(2*p.slowdown, maxSlowdown)
 		}
 	}

@@ -374,3 +374,22 @@ func TestShortOrdersDoNotFallOnThePublisherAsTheSitesGrow(t *testing.T) {
 		t.Error("they grew by more than half")
 	}
 }
+
+func TestOnlyAReadOfANameThatHasJustBeenRewrittenShortensTheLedgersBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		reader := w.boxes[1]
+		shortens := func(isRewrite bool, after time.Duration) bool {
+			draft := w.boxes[0].sign().draft
+			draft.Upload = draft.Upload.InSeries(w.boxes[0].name(), isRewrite)
+			rec := w.commit(draft)
+			time.Sleep(after)
+			before := reader.shortenings
+			reader.orders.Read(&rec)
+			return reader.shortenings > before
+		}
+		if shortens(false, 0) || shortens(true, 5*time.Second) || !shortens(true, 200*time.Millisecond) {
+			t.Error("the wrong reads shortened them")
+		}
+	})
+}

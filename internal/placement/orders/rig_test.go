@@ -52,6 +52,7 @@ type box struct {
 
 	speed       float64
 	expeditedAt time.Time
+	shortenings int
 	delivered   map[object.Version]int64
 	fetched     []object.Version
 }
@@ -130,6 +131,8 @@ func (b *box) change(do func()) {
 }
 
 func (b *box) ExpediteSeries(object.Series) { b.change(func() { b.expeditedAt = time.Now() }) }
+
+func (b *box) ShortenBatches() { b.change(func() { b.shortenings++ }) }
 
 func (b *box) isEager() bool {
 	return locked(b, func() bool { return time.Since(b.expeditedAt) < time.Second })

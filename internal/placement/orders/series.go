@@ -17,6 +17,8 @@ const (
 	leastQuiet = 15 * time.Second
 	// recentFor is how far behind a series' newest version a read may be, and still show that the next is wanted.
 	recentFor = 30 * time.Second
+	// justRewritten is how soon after a version's news a read shows that others come before the news.
+	justRewritten = time.Second
 )
 
 // A series is what every box learns of one from the ledger and from its own readers.
@@ -169,6 +171,9 @@ func (o *StandingOrders) Read(rec *object.Record) {
 		s.uptake.Read(box)
 	}
 	now := o.now()
+	if id.Rewrites && now-s.seen < justRewritten && o.orders[id] == nil {
+		o.ledger.ShortenBatches()
+	}
 	s.credit.Read(rec.Size, now)
 	isWanted, reason := o.isWantedLocked(id, s)
 	if !isWanted || !s.isGoing(now) || o.orders[id] != nil || o.openLocked(id, reason) == nil {

@@ -26,6 +26,7 @@ const (
 	KindLedgerHead
 	KindLedgerDate
 	KindLedgerRehearse
+	KindLedgerPush
 )
 
 // The newest format of the ledger that a box's build knows.
