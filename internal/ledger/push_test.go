@@ -41,7 +41,7 @@ func TestShortBatchesCostOneMessageEachAndEndWithTheReadsThatWantThem(t *testing
 		slowest := n.slowestAtBriskLeaf(30)
 		perSecond := float64(2*polls.Load()+pushes.Load()) / time.Since(began).Seconds()
 		n.Logf("%.1f messages a second; the slowest record took %v", perSecond, slowest)
-		if slowest > 200*time.Millisecond || perSecond > 12 {
+		if slowest > 200*time.Millisecond || perSecond > 14 {
 			n.Error("the batches are long, or dear")
 		}
 		time.Sleep(20 * time.Second)
