@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -170,6 +171,8 @@ func (r round) gossip(some []object.Record) {
 // copyset, and of as many that don't exist.
 func (r round) misleadAboutTheLedger() {
 	r.send("hint", peer.KindLedgerNews, farAhead)
+	next := chain.Entry{Position: r.ledger.Position() + 1, Term: 1}
+	r.send("forged push", peer.KindLedgerPush, chain.Run{Entries: []chain.Entry{next}, Head: chain.Mark{}.Then(next)})
 	var copysets []object.CopysetID
 	for _, set := range r.ledger.Copysets() {
 		copysets = append(copysets, set.ID, object.CopysetID(rand.Uint32()))
