@@ -83,6 +83,8 @@ func TestPushesThatAreLostForgedOrOutOfOrderCostTimeAndNoFreshness(t *testing.T)
 						n.Fatal("a box lost its lease")
 					}
 				}
+				n.SetFilter(nil)
+				time.Sleep(time.Second) // for those that are being held up
 				if pushes.Load() < 20 {
 					n.Errorf("only %d batches were pushed", pushes.Load())
 				}
