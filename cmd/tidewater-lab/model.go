@@ -53,5 +53,8 @@ func newModelCommand() *cobra.Command {
 	flags.BoolVar(&o.NoSpares, "no-spares", false, "keep one copy of a piece in a site, however hot")
 	// Patchwork's p99 was 8.0 ms, against 4.0.
 	flags.BoolVar(&o.NoPool, "no-pool", false, "each box sets its own price for prefetching")
+	// See journal/one-budget.md.
+	flags.BoolVar(&o.NoOrders, "no-orders", false, "keep no standing orders")
+	flags.BoolVar(&o.NoLessons, "no-lessons", false, "each box learns alone")
 	return cmd
 }

@@ -52,7 +52,7 @@ def figures(report):
 
 def placement(report):
     def count(name):
-        return report["counters"].get("tidewater_" + name, 0)
+        return sum(value for series, value in report["counters"].items() if series.startswith("tidewater_" + name))
 
     yield f"| ahead MB {mb(count('placement_ahead_bytes_total'))} read {mb(count('placement_ahead_read_bytes_total'))}"
     yield "hedges %d moves %d adopted %d" % (

@@ -88,6 +88,8 @@ type Engine struct {
 	moves    chan move
 	// firstRead signals a first read after a quiet spell, and mayFill that a prefetch has ended or a candidate has come.
 	firstRead, mayFill chan struct{}
+	// lessonDue signals that the table has counted lessonAt reads.
+	lessonDue chan struct{}
 	// filling is the bytes of prefetches in no hurry that are under way.
 	filling atomic.Int64
 	// expecting counts the fetches of what is expected that are under way.
@@ -96,24 +98,24 @@ type Engine struct {
 	log       decisionLog
 
 	// mu is taken by every read, so it is never held across the disk or the network.
-	mu     sync.Mutex
-	table  *placement.Table
-	quiet  bool
-	stats  Stats
-	latest latestReads
-	burst  burst
-	// unpaidReads have yet to earn the budget anything. paidBytes were needed, and have.
-	unpaidReads, paidBytes int64
+	mu       sync.Mutex
+	table    *placement.Table
+	quiet    bool
+	stats    Stats
+	latest   latestReads
+	burst    burst
+	lessonAt int64
+	// unpaidReads have yet to earn the budget anything.
+	unpaidReads int64
 }
 
 // Stats counts what an Engine has done since it started.
 type Stats struct {
 	Clones, Prefetches, Dissolves, Migrations int64
-	// PrefetchedBytes moved without a read to ride on. RedeemedBytes are those of them that were read afterwards.
-	PrefetchedBytes, RedeemedBytes int64
-	// Slow is the wait that placement is now trying to beat, and PricePerMB how many such waits a wasted megabyte must be expected to save.
-	Slow       time.Duration
-	PricePerMB float64
+	Yields                                    placement.Yields
+	// Slow is the wait that placement is now trying to beat.
+	Slow   time.Duration
+	Prices placement.Prices
 }
 
 // New makes an Engine, which remembers what an earlier run learned. It needs Attach before it runs.
@@ -122,13 +124,15 @@ func New(cfg Config) *Engine {
 		Config: cfg, self: cfg.Net.Self(), born: time.Now(), quiet: true,
 		changes: make(chan *change, maxChanges), claims: make(chan claim, maxWaitingClaims), moves: make(chan move),
 		firstRead: make(chan struct{}, 1), mayFill: make(chan struct{}, 1), claimSets: newClaimSets(), burst: newBurst(),
-		table: placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
+		lessonDue: make(chan struct{}, 1),
+		table:     placement.NewTable(cfg.Scales, cfg.Seed, cfg.Scent.Nearest),
 	}
 	e.handover = handover.New(handover.Config{Net: cfg.Net, Catalog: cfg.Catalog, Lead: e})
 	e.restore()
 	cfg.Budget.OnPressure(e.makeWay)
 	cfg.Scent.Listen(e)
 	cfg.Net.Handle(peer.KindGuesses, e.serveGuesses)
+	cfg.Net.Handle(peer.KindLessons, e.serveLessons)
 	cfg.Net.Handle(peer.KindClaim, e.serveClaim)
 	wire.Handle(cfg.Net, peer.KindConfirmClaim, e.confirmClaim)
 	return e
@@ -158,6 +162,7 @@ func (e *Engine) Run(ctx context.Context) {
 	work.Go(func() { e.keepSaved(ctx) })
 	work.Go(func() { e.handover.Run(ctx) })
 	work.Go(func() { e.followNames(ctx) })
+	work.Go(func() { e.takeLessons(ctx) })
 	busy := min(busyTick, e.Scales.Review()/2)
 	quiet := e.Scales.Review() / 2
 	ticker := time.NewTicker(quiet)
@@ -214,9 +219,7 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	facts := func() placement.Facts { return e.facts(rec, r.Piece.Index) }
-	if e.table.Read(r, facts, now) {
-		e.Scent.Reads(rec)
-	}
+	e.spread(&rec, r.Piece, e.table.Read(r, facts, now))
 	e.burst.add(rec.Name, r)
 	if r.ByClient && r.Start != 0 {
 		e.latest.add(rec.Version, now)
@@ -227,9 +230,22 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 			e.claim(claim{rec.Version, rate})
 		}
 	}
+	if e.table.Reads() > e.lessonAt {
+		signal(e.lessonDue)
+	}
 	if e.quiet {
 		e.quiet = false
 		signal(e.firstRead)
+	}
+}
+
+// spread gives a reading's news to the gossip.
+func (e *Engine) spread(rec *object.Record, p object.Piece, news placement.News) {
+	if news.IsRead {
+		e.Scent.Reads(*rec)
+	}
+	if news.Redeemed != 0 {
+		e.Scent.Redeems(p, rec.Name.LeadKey(p.Index), news.Redeemed)
 	}
 }
 
@@ -237,7 +253,7 @@ func (e *Engine) Read(rec object.Record, r placement.Reading) {
 func (e *Engine) Stats() Stats {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.stats.RedeemedBytes = e.table.Redeemed
-	e.stats.Slow, e.stats.PricePerMB = e.table.Terms()
+	e.stats.Yields = e.table.Yields
+	e.stats.Slow, e.stats.Prices = e.table.Terms()
 	return e.stats
 }

@@ -15,7 +15,10 @@ func (e *Engine) KeepOrdered(rec object.Record, chunk int, data []byte, hashes o
 	f := e.facts(rec, piece.Index)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.putLocked(rec, chunk, buffer.Bytes{Data: data}, hashes, e.table.Ordered(f, e.now())) {
+	worth, news := e.table.Ordered(f, object.Only(chunk), e.now())
+	e.spread(&rec, piece, news)
+	if !e.putLocked(rec, chunk, buffer.Bytes{Data: data}, hashes, worth) {
+		e.table.Missed(piece, object.Only(chunk))
 		return
 	}
 	if c := e.syncLocked(piece); piece.Index == 0 && c.Held == object.Only(chunk) {
@@ -28,7 +31,8 @@ func (e *Engine) ExpectOrdered(rec object.Record) {
 	for piece := range rec.Pieces() {
 		f := e.facts(rec, piece)
 		e.mu.Lock()
-		e.table.Ordered(f, e.now())
+		_, news := e.table.Ordered(f, object.ChunksIn(int64(f.Bytes)), e.now())
+		e.spread(&rec, f.Piece, news)
 		e.mu.Unlock()
 	}
 }

@@ -12,33 +12,13 @@ import (
 // its way.
 const maxFillingBytes = 2 * object.PieceBytes
 
-const (
-	// Each byte that reads have needed from other sites earns bytesPerNeeded of prefetching, and
-	// each read of a client's earns messagesPerRead of any background work.
-	bytesPerNeeded  = 2
-	messagesPerRead = 2
-)
+// Each read of a client's earns messagesPerRead of any background work. Bytes are bounded by the table's prices.
+const messagesPerRead = 2
 
-// costOf counts a request and an answer for each chunk, and for the hashes that go with them.
+// costOf counts a request, an answer for each chunk, and one for the hashes that go with several.
 func costOf(bytes int64) budget.Cost {
 	chunks := (bytes + object.ChunkBytes - 1) / object.ChunkBytes
-	return budget.Cost{Messages: float64(2 * (chunks + 1)), Bytes: float64(bytes)}
-}
-
-// earnLocked pays the budget for the reads since it was last called.
-func (e *Engine) earnLocked() {
-	needed := e.table.Needed + e.table.Redeemed
-	e.Net.Budget().Earn(budget.Guess, budget.Cost{
-		Messages: float64(messagesPerRead * e.unpaidReads),
-		Bytes:    float64(bytesPerNeeded * (needed - e.paidBytes)),
-	})
-	e.unpaidReads = 0
-	e.paidBytes = needed
-}
-
-func (e *Engine) countLocked(bytes int64) {
-	e.stats.Prefetches++
-	e.stats.PrefetchedBytes += bytes
+	return budget.Cost{Messages: float64(min(chunks, 2) + chunks)}
 }
 
 // Heard implements scent.Listener.
@@ -55,6 +35,20 @@ func (e *Engine) Heard(v object.Version, site roster.Site) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.table.Heard(start, uint8(roster.Score(site, 0)))
+}
+
+// Redeemed implements scent.Listener.
+func (e *Engine) Redeemed(p object.Piece, chunks object.ChunkSet) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.table.Redeemed(p, chunks)
+}
+
+// Affords reports whether it pays now to bring in bytes that will be read with some chance.
+func (e *Engine) Affords(chance float64, bytes int64) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.table.Affords(chance, bytes)
 }
 
 // Pool implements scent.Listener.
@@ -92,7 +86,8 @@ func (e *Engine) guessed(rec object.Record, start object.Span, hint placement.Hi
 // fill begins the best candidates that there is room for.
 func (e *Engine) fill() {
 	e.mu.Lock()
-	e.earnLocked()
+	e.Net.Budget().Earn(budget.Guess, budget.Cost{Messages: float64(messagesPerRead * e.unpaidReads)})
+	e.unpaidReads = 0
 	e.mu.Unlock()
 	for e.filling.Load() < maxFillingBytes && e.expecting.Load() == 0 && !e.Overloaded() && e.mayGuess() {
 		if _, busy := e.fetcher.Uplink(); busy || !e.Net.Budget().Allows(budget.Guess, costOf(1)) {
@@ -116,7 +111,7 @@ func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
 	e.mu.Lock()
 	e.table.List(f, e.now())
 	if f.Lead {
-		e.countLocked(bytes)
+		e.stats.Prefetches++
 	}
 	e.mu.Unlock()
 	if !f.Lead { // the site has changed since the table last heard

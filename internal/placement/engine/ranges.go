@@ -17,9 +17,7 @@ func (e *Engine) Ranged(rec object.Record, span object.Span) (wanted []placement
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	wanted = e.table.ExpectAfter(rec, span, func(piece int) placement.Facts { return e.facts(rec, piece) }, e.now())
-	for _, p := range wanted {
-		e.countLocked(p.Chunks.Bytes(rec.PieceSpan(p.Piece.Index).Length))
-	}
+	e.stats.Prefetches += int64(len(wanted))
 	return wanted
 }
 

@@ -24,7 +24,6 @@ const (
 
 // restore loads the table, and tells it of the copies that are on the disk.
 func (e *Engine) restore() {
-	e.table.BeginFirstFill(e.Budget.Usage().Limit)
 	e.table.Restore(e.load(), e.now())
 	for _, piece := range e.Cache.Pieces(0) {
 		held := e.Cache.Held(piece)

@@ -6,24 +6,16 @@ import (
 )
 
 const (
-	// wasteShare is the budget: bytes that were prefetched and have not been read may be this share of those that reads
-	// needed. A disk's first fill comes on top of it.
-	wasteShare = 0.15
-	// The price of a wasted byte is leastPrice while nothing is wasted, and e to the priceSteepness times that at the budget.
-	leastPrice     = 0.01 / 1e6
-	priceSteepness = 5
-	// The price stops rising at so many times the budget. Nothing is prefetched long before that, and it stays finite.
-	maxOverspending = 10
 	// A wait is slow if only slowShare of reads pass it. The aim is a hundredth, but a start that spans two pieces is counted
 	// for both. And a line that is too high keeps itself there, since the misses below it then seem to cost nothing.
-	slowShare = 0.05
+	slowShare = 0.08
 	// waitMemory is how many of a box's reads that is judged by.
 	waitMemory = 1024
-	// openingBytes lets a box that has needed nothing yet prefetch a little.
-	openingBytes = 1e6
 	// pooledBoxes is how many boxes' accounts the neighbourhood's counts for, beside the box's own. So a box pays
 	// nearly the same price as its neighbours, but feels its own spending before they have heard of it.
 	pooledBoxes = 32
+	// mostPooledNeed is how many times a box's own need the neighbourhood's counts for at most.
+	mostPooledNeed = 6
 	// Waits are counted in waitSteps, of which the first ends at firstWait and each is waitStep times the last.
 	waitSteps = 12
 	firstWait = 6 * time.Millisecond
@@ -36,21 +28,34 @@ const (
 // round with their gossip. So they agree on a price, and on which waits are slow, without anyone setting either.
 type Account struct {
 	Boxes float32
-	// Needed is the bytes that reads took from other sites, and Wasted those that were prefetched and have not been read.
-	Needed, Wasted float32
+	// Needed is the bytes that reads took from other sites, whether or not they came ahead. Like
+	// all of an account's, they are counted in whole blocks.
+	Needed float32
+	Rules  [reasons]Balance
 	// Of the Reads that clients began, so many waited on another site for longer than each step.
 	Reads  float32
 	Longer [waitSteps]float32
 }
 
+// A Balance is the bytes that one rule has fetched ahead, by whether they have been read yet.
+type Balance struct{ Wasted, Read float32 }
+
+// Wasted is the bytes that were fetched ahead by any rule, and have not been read.
+func (a *Account) Wasted() (bytes float32) {
+	for _, rule := range a.Rules {
+		bytes += rule.Wasted
+	}
+	return bytes
+}
+
 // Fields lists an account's numbers, for adding and encoding.
-func (a *Account) Fields() (fields [4 + waitSteps]*float32) {
-	fields[0] = &a.Boxes
-	fields[1] = &a.Needed
-	fields[2] = &a.Wasted
-	fields[3] = &a.Reads
+func (a *Account) Fields() []*float32 {
+	fields := append(make([]*float32, 0, 3+waitSteps+2*reasons), &a.Boxes, &a.Needed, &a.Reads)
 	for i := range a.Longer {
-		fields[4+i] = &a.Longer[i]
+		fields = append(fields, &a.Longer[i])
+	}
+	for r := range a.Rules {
+		fields = append(fields, &a.Rules[r].Wasted, &a.Rules[r].Read)
 	}
 	return fields
 }
@@ -63,9 +68,13 @@ func (a *Account) Add(other Account, times float32) {
 	}
 }
 
-func (a *Account) redeem(bytes int64) {
-	a.Needed += float32(bytes)
-	a.Wasted = max(0, a.Wasted-float32(bytes))
+// scaleBytes multiplies all that is counted in bytes.
+func (a *Account) scaleBytes(by float32) {
+	a.Needed *= by
+	for r := range a.Rules {
+		a.Rules[r].Wasted *= by
+		a.Rules[r].Read *= by
+	}
 }
 
 func (a *Account) waited(wait time.Duration) {
@@ -76,21 +85,12 @@ func (a *Account) waited(wait time.Duration) {
 
 // fade forgets so many reads' worth.
 func (a *Account) fade(reads, memory float64) {
-	slowly := float32(math.Exp(-reads / memory))
+	a.scaleBytes(float32(math.Exp(-reads / memory)))
 	quickly := float32(math.Exp(-reads / waitMemory))
-	a.Needed = a.Needed * slowly
-	a.Wasted = a.Wasted * slowly
 	a.Reads = a.Reads * quickly
 	for i := range a.Longer {
 		a.Longer[i] *= quickly
 	}
-}
-
-// price is the Cost that a prefetch must expect to save for each byte that it expects to waste. It climbs so
-// steeply that the budget holds whatever demand does, and the last bytes go to the best candidates.
-func (a *Account) price() float64 {
-	spent := float64(a.Wasted) / (wasteShare*float64(a.Needed) + openingBytes)
-	return leastPrice * math.Exp(priceSteepness*min(spent, maxOverspending))
 }
 
 // slow is the wait that only the slowest reads pass. It lies within the steps, even if the counts don't fall from one to the next.
@@ -108,8 +108,8 @@ func (a *Account) slow() time.Duration {
 // Account is this box's own.
 func (t *Table) Account() Account { return t.account }
 
-// Terms are what the neighbourhood has agreed on: the wait that is slow, and the price of a wasted megabyte.
-func (t *Table) Terms() (slow time.Duration, pricePerMB float64) { return t.slow, t.price * 1e6 }
+// Terms are what the neighbourhood has agreed on: the wait that is slow, and the prices.
+func (t *Table) Terms() (slow time.Duration, prices Prices) { return t.slow, t.prices }
 
 // Pool takes the sum of the neighbourhood's accounts.
 func (t *Table) Pool(sum Account) {
@@ -118,14 +118,15 @@ func (t *Table) Pool(sum Account) {
 	t.settle()
 }
 
-// settle works out the price, and what is slow, again.
+// settle works out the prices, and what is slow, again.
 func (t *Table) settle() {
 	all := t.pooled
 	// Whatever neighbours claim to have needed, a box may waste only a bounded multiple of what it has needed itself.
-	if most := pooledBoxes * (t.account.Needed + openingBytes); all.Needed > most {
-		all.Needed, all.Wasted = most, all.Wasted*(most/all.Needed)
+	if most := mostPooledNeed * (t.account.Needed + leastTrialBytes); all.Needed > most {
+		all.Boxes *= most / all.Needed
+		all.scaleBytes(most / all.Needed)
 	}
 	all.Add(t.account, 1)
-	t.price = all.price()
+	t.prices = all.prices(t.rent > 0)
 	t.slow = all.slow()
 }

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"time"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 // The rules of standing orders.
@@ -59,12 +61,14 @@ func (c *Credit) Stands(now time.Duration) (stands bool, reason string) {
 	return true, "its versions are read here soon after they are published"
 }
 
-// Ordered enters a piece that an order has brought, and returns its Worth, to be bid with Outbid.
-func (t *Table) Ordered(f Facts, now time.Duration) Worth {
+// Ordered charges for chunks that an order brings, and returns their Worth, to be bid with Outbid.
+func (t *Table) Ordered(f Facts, chunks object.ChunkSet, now time.Duration) (Worth, News) {
 	e := t.enter(f, now)
 	if e.held == 0 {
 		t.Expect(f, OnOrder, 0, now)
 	}
+	t.charge(e, chunks&^e.held, ForOrder)
+	news := t.redeem(e, e.taken&chunks) // a reader may be waiting for them
 	worth, _ := t.appraise(e)
-	return worth
+	return worth, news
 }

@@ -18,7 +18,7 @@ const (
 	// Each trait has up to traitCells values, each with a weight.
 	traitCells = 1024
 	// A weight moves as if it had firstEvidence behind it at first, and never more than mostEvidence, so that it keeps adapting.
-	firstEvidence = 16
+	firstEvidence = 3
 	mostEvidence  = 400
 	// Before any correction, a piece is credited with priorReads, and with newsReads for each report from another site.
 	priorReads = 0.1
@@ -56,6 +56,8 @@ const (
 	// traitNewsAge is how lately another site said that it was reading it, and traitReporter which site that was.
 	traitNewsAge
 	traitReporter
+	// traitFolder is its folder, if it has not been read here: a site has its own tastes.
+	traitFolder
 	traits
 )
 
@@ -79,6 +81,10 @@ func (t *Table) describe(e *entry, at tick) (cells [traits]int, rate float64) {
 	}
 	if e.news > 0 && e.reads == 0 {
 		cells[traitReporter] = 1 + int(e.reporter)
+	}
+
+	if e.reads == 0 {
+		cells[traitFolder] = 1 + int(e.folder)%(traitCells-1)
 	}
 
 	rate = (float64(e.reads) + priorReads + newsReads*float64(e.news)) / float64(int(life)+len(t.entries))

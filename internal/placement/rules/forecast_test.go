@@ -115,7 +115,7 @@ func TestAThinLinkIsSpentOnTheBestOfManyCandidates(t *testing.T) {
 	for range 5000 {
 		l.read(piece(objects+1, 0), true)
 	}
-	l.price = 0
+	l.prices = Prices{}
 	for v := 1; v <= objects; v++ {
 		f := factsOf(piece(v, 0))
 		if v%smallOneIn == 0 {
@@ -128,6 +128,6 @@ func TestAThinLinkIsSpentOnTheBestOfManyCandidates(t *testing.T) {
 		if p, ok := l.NextPrefetch(); !ok || p.Piece.Version%smallOneIn != 0 {
 			t.Fatalf("prefetch %d is %v, while small objects that are as likely to be read are waiting", i, p)
 		}
-		l.price = 0
+		l.prices = Prices{}
 	}
 }

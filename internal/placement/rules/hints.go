@@ -28,6 +28,9 @@ func (h Hint) sameReader() bool { return h == NextRange || h == LaterRange || h 
 const (
 	// hintFolders is how many folders are told apart.
 	hintFolders = 256
+	// A read in a folder has its next siblingsPerRead new names expected. siblingFolders are told apart for that.
+	siblingsPerRead = 8
+	siblingFolders  = 8192
 	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
 	folderKeeps = 1 - 1.0/8
@@ -62,6 +65,8 @@ type hints struct {
 	Grades [hintKinds][grades]record
 	// Delay is how many ticks a read usually comes after its hint.
 	Delay [hintKinds]float64
+	// Siblings has how many more of each folder's new names may be expected.
+	Siblings [siblingFolders]uint8
 }
 
 // Expect takes a hint that a read will begin with these chunks.
@@ -74,6 +79,17 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	e.active = now
 	t.hints.Kinds[hint].give(kindKeeps)
 	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
+}
+
+// ExpectSibling takes the hint of a new name, and reports true, unless its folder has no readers here.
+func (t *Table) ExpectSibling(f Facts, now time.Duration) bool {
+	left := &t.hints.Siblings[f.Folder%siblingFolders]
+	if *left == 0 {
+		return false
+	}
+	*left--
+	t.Expect(f, NewSibling, 0, now)
+	return true
 }
 
 // began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.

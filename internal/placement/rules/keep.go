@@ -88,9 +88,7 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	// Whichever box brought a piece into the site has the site's copy, even if it only stood in for the lead.
 	e.lead = uplink
 	if uplink {
-		needed := (chunks &^ e.unread).Bytes(int64(e.bytes))
-		t.account.Needed += float32(needed)
-		t.Needed += needed
+		t.account.Needed += float32(inBlocks((chunks &^ e.unread).Bytes(int64(e.bytes))))
 		if e.awaited {
 			t.account.waited(t.trip(e).Delay)
 		}
@@ -115,7 +113,6 @@ func (t *Table) Outbid(bid Worth) (p object.Piece, ok bool) {
 		} else if e.slot == 0 {
 			// The poorest at any moment may be a dead segment, so the rent is the most that has lately been too little.
 			t.rent = max(min(e.worth, bid), t.rent*rentKeeps)
-			t.firstFill = 0
 			return e.piece(), e.worth < bid
 		}
 	}

@@ -13,16 +13,6 @@ const rentMargin = 4
 // maxCandidates bounds the pieces that wait to be prefetched. The best are kept, and Review finds the others again.
 const maxCandidates = 2048
 
-const (
-	// firstFillShare of a disk may be prefetched free of charge. That keeps a cold network within 1.6 times the bytes of a plain cache.
-	firstFillShare = 0.18
-	// The first fill keeps pace with the reads, and waits until they have opened their connections and measured the link.
-	// Otherwise a network that starts all at once fills all at once, when its readers miss most. A slower pace
-	// takes as many bytes, and leaves more reads missing meanwhile.
-	firstFillPerRead     = 128 << 10
-	readsBeforeFirstFill = 256
-)
-
 // A Prefetch is chunks to fetch before anyone has asked.
 type Prefetch struct {
 	Piece  object.Piece
@@ -51,14 +41,12 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	worth, a := t.appraise(e)
 	// No forecast is certain, and even bytes that are read were fetched sooner than they had to be.
 	const leastWasted = 0.02
-	// However small it is, it takes a request, an answer and a file.
-	const overheadBytes = object.BlockBytes
 	bytes := e.lacks().Bytes(int64(e.bytes))
 	if e.hint == Arriving {
 		bytes = object.StartBytes // a start may lie in two pieces, and one is no use without the other
 	}
 	saved := a.chance * float64(waitCost(a.trip.Delay, t.slow))
-	return worth, saved / (max(leastWasted, 1-a.chance) * float64(bytes+overheadBytes))
+	return worth, saved / (max(leastWasted, 1-a.chance) * weigh(bytes))
 }
 
 // consider proposes an entry that is not a candidate yet.
@@ -74,7 +62,7 @@ func (t *Table) propose(e *entry) {
 		return
 	}
 	worth, gain := t.gain(e)
-	if gain < t.price || worth < rentMargin*t.rent {
+	if gain < t.prices[t.reasonOf(e)] || worth < rentMargin*t.rent {
 		return
 	}
 	ps := &t.candidates
@@ -112,35 +100,10 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 		return Prefetch{}, false
 	}
 	worth, gain := t.gain(e)
-	if gain < t.price || worth < rentMargin*t.rent {
+	if gain < t.prices[t.reasonOf(e)] || worth < rentMargin*t.rent {
 		return Prefetch{}, false
 	}
-	return t.charge(e, e.lacks()), true
-}
-
-// charge notes that chunks are about to be prefetched.
-func (t *Table) charge(e *entry, chunks object.ChunkSet) Prefetch {
-	e.unread |= chunks
-	if e.lead {
-		t.account.Wasted += float32(chunks.Bytes(int64(e.bytes)))
-		t.settle()
-	}
-	return Prefetch{Piece: e.piece(), Chunks: chunks}
-}
-
-// BeginFirstFill tells a new table of its disk. Until that has first been full, a prefetch takes only idle room and idle link
-// time, and its charge is forgiven. That is bounded too, since a disk whose copies keep expiring may never be full.
-func (t *Table) BeginFirstFill(diskBytes int64) {
-	t.firstFill = int64(firstFillShare * float64(diskBytes))
-}
-
-// forgive takes one read's share of the first fill off the account.
-func (t *Table) forgive() {
-	if t.firstFill > 0 && t.counted >= readsBeforeFirstFill {
-		bytes := min(t.firstFill, firstFillPerRead, int64(t.account.Wasted))
-		t.firstFill -= bytes
-		t.account.Wasted -= float32(bytes)
-	}
+	return t.charge(e, e.lacks(), t.reasonOf(e)), true
 }
 
 // NextPrefetch is Prefetch for the best of the candidates that news and Review have found.
@@ -156,21 +119,6 @@ func (t *Table) NextPrefetch() (Prefetch, bool) {
 		}
 	}
 	return Prefetch{}, false
-}
-
-// Missed notes that a prefetch wasn't kept, so that it may be tried again. It stays charged.
-func (t *Table) Missed(p object.Piece, chunks object.ChunkSet) {
-	if e := t.find(p); e != nil {
-		e.unread &^= chunks
-	}
-}
-
-// Refund is Missed for a prefetch that moved no bytes.
-func (t *Table) Refund(p object.Piece, chunks object.ChunkSet) {
-	if e := t.find(p); e != nil {
-		t.account.Wasted = max(0, t.account.Wasted-float32((chunks&e.unread).Bytes(int64(e.bytes))))
-		t.Missed(p, chunks)
-	}
 }
 
 // Pending reports whether there are candidates that NextPrefetch has yet to look at.

@@ -17,31 +17,6 @@ func (l *lead) guess(p object.Piece, strength float64) bool {
 	return ok
 }
 
-func TestAFirstFillIsForgivenAtThePaceOfReadsUntilTheDiskIsFullOrHasHadItsShare(t *testing.T) {
-	const diskBytes = 400 * firstFillPerRead
-	for name, test := range map[string]struct{ room, reads, forgiven int }{
-		"just started":   {room: math.MaxInt, reads: readsBeforeFirstFill},
-		"ten reads more": {room: math.MaxInt, reads: readsBeforeFirstFill + 10, forgiven: 10 * firstFillPerRead},
-		"never full":     {room: math.MaxInt, reads: 1000, forgiven: firstFillShare * diskBytes},
-		"full":           {room: 1, reads: 1000},
-	} {
-		before := newLead(test.room)
-		before.BeginFirstFill(diskBytes)
-		before.read(piece(1, 0), true)
-		before.read(piece(2, 0), true)
-		before.account.Wasted = diskBytes
-		l := newLead(test.room) // a restart changes nothing
-		l.BeginFirstFill(diskBytes)
-		l.Restore(before.Save(0).Encode(), 0)
-		for l.Reads() < int64(test.reads) {
-			l.Read(Reading{Piece: piece(1, 0)}, nil, 0)
-		}
-		if forgiven := diskBytes - int(l.Account().Wasted); forgiven != test.forgiven {
-			t.Errorf("%s: %d bytes were forgiven, and %d should have been", name, forgiven, test.forgiven)
-		}
-	}
-}
-
 func TestALeadLearnsWhichStrengthOfGuessComesTrue(t *testing.T) {
 	const (
 		honest   = 0.3

@@ -9,7 +9,7 @@ import (
 )
 
 // savedFormat changes whenever what is saved does. A box that finds another simply learns again.
-const savedFormat = 5
+const savedFormat = 6
 
 // Saved is what a table has learned, in a form that outlasts a restart.
 type Saved struct {
@@ -22,7 +22,6 @@ type savedHead struct {
 	Clock           tick
 	Counted         float64
 	Rent            Worth
-	FirstFill       int64
 	Account         Account
 	Forecast        forecast
 	Hints           hints
@@ -46,15 +45,14 @@ type savedEntry struct {
 // Save copies the table.
 func (t *Table) Save(now time.Duration) *Saved {
 	s := &Saved{savedHead{
-		Format:    savedFormat,
-		Entries:   uint32(len(t.entries)),
-		Clock:     t.clock,
-		Counted:   t.counted,
-		Rent:      t.rent,
-		FirstFill: t.firstFill,
-		Account:   t.account,
-		Forecast:  t.forecast,
-		Hints:     t.hints,
+		Format:   savedFormat,
+		Entries:  uint32(len(t.entries)),
+		Clock:    t.clock,
+		Counted:  t.counted,
+		Rent:     t.rent,
+		Account:  t.account,
+		Forecast: t.forecast,
+		Hints:    t.hints,
 	}, make([]savedEntry, len(t.entries))}
 	for i, e := range t.entries {
 		s.entries[i] = savedEntry{
@@ -108,7 +106,6 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	if head.Rent >= 0 { // NaN would last for ever
 		t.rent = head.Rent
 	}
-	t.firstFill = head.FirstFill
 	t.account = head.Account
 	t.forecast = head.Forecast
 	t.hints = head.Hints

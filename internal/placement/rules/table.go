@@ -86,8 +86,12 @@ type entry struct {
 	hint          Hint
 	// grade is how strong the hint is, if it is a site-mate's guess.
 	grade uint8
+	// reason is why the owed chunks were fetched.
+	reason Reason
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
-	held, opening, unread    object.ChunkSet
+	held, opening, unread object.ChunkSet
+	// taken has the chunks that have ever been read here. owed has those that are charged to the account, held or not.
+	taken, owed              object.ChunkSet
 	lead, superseded, queued bool
 	// awaited is set from when a reader waits for it until it arrives.
 	awaited bool
@@ -102,9 +106,8 @@ func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, I
 // A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
 type Table struct {
 	Links Links
-	// Needed counts the bytes that reads took from other sites, and Redeemed those that were
-	// prefetched, and then read.
-	Needed, Redeemed int64
+	// Yields counts the bytes that came ahead of any read.
+	Yields Yields
 
 	scales Scales
 	// nearby is the round trip to the nearest other site that has a demand copy.
@@ -125,15 +128,13 @@ type Table struct {
 	reviewedAt time.Duration
 
 	// rent is about the worth of the copies that a full disk has lately turned out.
-	rent Worth
-	// firstFill is the bytes that may yet be forgiven.
-	firstFill int64
-	forecast  forecast
-	hints     hints
-	lessons   sampler
-	// account is this box's, and pooled its neighbourhood's. Together they give the price of a wasted byte, and the wait that is slow.
+	rent     Worth
+	forecast forecast
+	hints    hints
+	sampler  sampler
+	// account is this box's, and pooled its neighbourhood's. Together they give the prices, and the wait that is slow.
 	account, pooled Account
-	price           float64
+	prices          Prices
 	slow            time.Duration
 	candidates      candidates
 }
@@ -216,8 +217,10 @@ func (t *Table) Forget(p object.Piece) {
 // A Reading is one read of one piece, by a client or another box.
 type Reading struct {
 	Piece object.Piece
-	// Start has the chunks, if any, that the reader waits on before it can begin.
-	Start object.ChunkSet
+	// Chunks are those that are taken, and Start those, if any, that the reader waits on before it can begin.
+	Chunks, Start object.ChunkSet
+	// Ahead has those that a site-mate takes only because its reader may want them next.
+	Ahead object.ChunkSet
 	// Short is whether the whole read is a short range, such as a map's tile.
 	Short bool
 	// Its reader is a client of this box, or another site, or if neither a site-mate.
@@ -225,11 +228,18 @@ type Reading struct {
 	ByNeighbour bool
 }
 
-// Read counts a reading. It reports whether other sites should hear of it, which they
-// do of the first read of an object, the second, the fourth and so on.
-func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news bool) {
+// News is what other boxes should hear of a reading.
+type News struct {
+	// IsRead is for other sites. They hear of an object's first read, the second, the fourth and so on.
+	IsRead bool
+	// Redeemed is for the piece's lead, which has charged for chunks that this box took ahead.
+	Redeemed object.ChunkSet
+}
+
+// Read counts a reading.
+func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news News) {
 	e := t.find(r.Piece)
-	if t.lessons.takes(now, t.random) {
+	if t.sampler.takes(now, t.random) {
 		t.train(e)
 	}
 	if e == nil {
@@ -244,9 +254,13 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 		e.hint = 0
 	}
 	if !r.ByNeighbour { // which would have fetched the bytes from somewhere anyway
-		t.redeem(e, r)
+		e.taken |= r.Chunks &^ r.Ahead
+		news = t.redeem(e, r.Chunks&^r.Ahead)
 	}
-	t.forgive()
+	if ahead := r.Ahead &^ e.held; ahead != 0 && e.lead {
+		t.charge(e, ahead, ForNextRange)
+	}
+	t.hints.Siblings[e.folder%siblingFolders] = siblingsPerRead
 	e.reads++
 	e.read = t.clock
 	e.active = now
@@ -262,7 +276,8 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news boo
 		t.consider(e)
 	}
 	n := uint32(e.reads)
-	return r.Piece.Index == 0 && e.lead && !r.ByNeighbour && n&(n-1) == 0
+	news.IsRead = r.Piece.Index == 0 && e.lead && !r.ByNeighbour && n&(n-1) == 0
+	return news
 }
 
 // train shows the forecast an entry that is about to be read, unless it is nil, and some that are not.
@@ -286,20 +301,6 @@ func (t *Table) begin(e *entry, r Reading) {
 	if !e.foreseen {
 		e.starts++
 	}
-}
-
-// redeem notes that prefetched chunks were not wasted.
-func (t *Table) redeem(e *entry, r Reading) {
-	chunks := e.unread
-	if r.Short {
-		chunks &= r.Start
-	}
-	bytes := chunks.Bytes(int64(e.bytes))
-	if e.lead {
-		t.account.redeem(bytes)
-	}
-	t.Redeemed += bytes
-	e.unread &^= chunks
 }
 
 // memory is how many reads back the counts go. The more pieces share the reads, the more it takes to tell them apart.

@@ -55,7 +55,7 @@ func (l *lead) offer(p object.Piece) {
 
 // read reports whether the piece was here. start says whether a reader waits on it.
 func (l *lead) read(p object.Piece, start bool) (hit bool) {
-	l.Read(Reading{Piece: p, Start: whole * object.ChunkSet(oneIf(start)), ByClient: true}, func() Facts { return factsOf(p) }, l.now)
+	l.Read(Reading{Piece: p, Chunks: whole, Start: whole * object.ChunkSet(oneIf(start)), ByClient: true}, func() Facts { return factsOf(p) }, l.now)
 	hit = l.held[p]
 	if !hit {
 		l.offer(p)
@@ -187,20 +187,20 @@ func (l *lead) scan(objects, every int) float64 {
 	return float64(wasted*every) / float64(objects)
 }
 
-func TestPrefetchingWastesAboutItsBudgetAtMost(t *testing.T) {
-	if wasted := newLead(1<<20).scan(20_000, 10); wasted <= 0 || wasted > 1.3*wasteShare {
+func TestARuleThatIsSeldomReadWastesLittleMoreThanItsTrial(t *testing.T) {
+	if wasted := newLead(1<<20).scan(20_000, 10); wasted <= 0 || wasted > 0.195 {
 		t.Errorf("%.2f pieces were wasted for each read", wasted)
 	}
 }
 
 func TestANeighbourWhoClaimsHugeNeedsCannotMakePrefetchingFree(t *testing.T) {
 	l := newLead(1)
-	l.Pool(Account{Boxes: 1, Needed: 1e15})
+	l.Pool(Account{Boxes: 1, Needed: 1e15, Rules: [reasons]Balance{ForScent: {Read: 1e15}}})
 	l.account.Needed = 100e6
-	l.account.Wasted = 10 * 100e6
+	l.account.Rules[ForScent].Wasted = 10 * 100e6
 	l.settle()
-	if l.price < 100*leastPrice {
-		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.price/leastPrice)
+	if l.prices[ForScent] < 100*leastPrice {
+		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.prices[ForScent]/leastPrice)
 	}
 }
 

@@ -31,7 +31,16 @@ func (s *Scent) flush() {
 	isGateway := !ok || gateway.Box == s.self.Box
 	if !isGateway || now.Sub(s.spoke) >= speakGap {
 		for _, it := range s.outgoing {
-			own.add(s.self.Site, it)
+			redemption := item{piece: it.piece, lead: it.lead, redeemed: it.redeemed}
+			if it.redeemed != 0 && isGateway {
+				s.toLeadLocked(members, s.self.Site, redemption)
+			} else if it.redeemed != 0 {
+				own.add(s.self.Site, redemption)
+			}
+			it.redeemed = 0
+			if it.holds || it.reads {
+				own.add(s.self.Site, it)
+			}
 		}
 		clear(s.outgoing)
 	} else if len(s.outgoing) > 0 {
@@ -156,7 +165,7 @@ func (s *Scent) gather(from roster.Box, m message) {
 
 // distribute takes another site's news, and sorts it by lead. A site can speak only for itself.
 func (s *Scent) distribute(from roster.Site, m message) {
-	site := s.roster().In(s.self.Site)
+	members := s.roster()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.flags&subscribes != 0 {
@@ -176,10 +185,16 @@ func (s *Scent) distribute(from roster.Site, m message) {
 	}
 	for _, b := range m.batches {
 		for _, it := range b.items {
-			if lead, ok := s.lead(site, it.lead); ok {
-				s.passOnLocked(lead.Box).add(from, it)
-			}
+			it.redeemed = 0
+			s.toLeadLocked(members, from, it)
 		}
+	}
+}
+
+// toLeadLocked has a site's news of a piece passed on to the box that leads it here.
+func (s *Scent) toLeadLocked(members *roster.Roster, from roster.Site, it item) {
+	if lead, ok := s.lead(members.In(s.self.Site), it.lead); ok {
+		s.passOnLocked(lead.Box).add(from, it)
 	}
 }
 
@@ -190,12 +205,15 @@ func (s *Scent) hear(m message) {
 	}
 	members := s.roster()
 	for _, b := range m.batches {
-		if rtt, ok := s.net.RTT(b.site); ok && len(members.In(b.site)) > 0 {
+		if rtt, ok := s.net.RTT(b.site); ok && b.site != s.self.Site && len(members.In(b.site)) > 0 {
 			s.directory.note(b.site, rtt, b.items)
 		}
 		for _, it := range b.items {
 			if it.reads {
 				s.listener.Heard(it.piece.Version, b.site)
+			}
+			if it.redeemed != 0 {
+				s.listener.Redeemed(it.piece, it.redeemed)
 			}
 		}
 	}

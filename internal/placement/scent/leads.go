@@ -1,6 +1,8 @@
 package scent
 
 import (
+	"math/rand/v2"
+
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -59,4 +61,34 @@ func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
 		next, ok = placement.Lead(site, key, func(box roster.Box) bool { return box == leads[0].Box || s.unfit(box) })
 	}
 	return append(leads, s.self)
+}
+
+// AnyNeighbour draws one of the boxes that this one gossips with, and so has a connection to. That
+// is its gateway, or for a gateway a site-mate or a nearby site's gateway.
+func (s *Scent) AnyNeighbour() (roster.Box, bool) {
+	members := s.roster()
+	mates := members.In(s.self.Site)
+	if gateway, ok := s.lead(mates, 0); ok && gateway.Box != s.self.Box {
+		return gateway.Box, true
+	}
+	var near, far []roster.Box
+	for _, m := range mates {
+		if m.Box != s.self.Box && !s.unfit(m.Box) {
+			near = append(near, m.Box)
+		}
+	}
+	neighbours := s.net.Neighbours()
+	for _, n := range neighbours[:min(len(neighbours), nearSites)] {
+		gateway, ok := s.lead(members.In(n.Site), 0)
+		if ok && s.net.Link(gateway.Box).Warm && members.IsFreeBetween(s.self.Site, n.Site) {
+			far = append(far, gateway.Box)
+		}
+	}
+	if len(near) == 0 || len(far) > 0 && rand.N(2) == 0 {
+		near = far
+	}
+	if len(near) == 0 {
+		return "", false
+	}
+	return near[rand.N(len(near))], true
 }

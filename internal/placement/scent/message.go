@@ -20,6 +20,9 @@ type item struct {
 	// If holds is set, held is what the site now has of it. reads says that the site has been reading it.
 	held         object.ChunkSet
 	holds, reads bool
+	// redeemed has chunks that a box took ahead and has now read. It is only for the lead in its own site.
+	// In a message, an item that has any says nothing else.
+	redeemed object.ChunkSet
 }
 
 // A batch is one site's news.
@@ -45,10 +48,11 @@ const (
 // On the wire, an item is the step from the last item's version, its lead key, a byte of flags, and the piece's index
 // unless that is zero: five bytes as a rule. There are thousands a second, and they cross uplinks, which is why this is not CBOR.
 const (
-	flagHeld  = 1<<object.PieceChunks - 1
-	flagHolds = 1 << 5
-	flagReads = 1 << 6
-	flagIndex = 1 << 7
+	flagHeld     = 1<<object.PieceChunks - 1
+	flagRedeemed = 1 << 4
+	flagHolds    = 1 << 5
+	flagReads    = 1 << 6
+	flagIndex    = 1 << 7
 
 	maxPieceIndex = object.MaxBytes/object.PieceBytes - 1
 	maxVersion    = 1 << 63
@@ -76,7 +80,7 @@ func flag(set bool, flag byte) byte {
 }
 
 func (m *message) encode() []byte {
-	out := append(make([]byte, 0, 128+6*m.items), m.flags)
+	out := append(make([]byte, 0, 192+6*m.items), m.flags)
 	for _, field := range m.account.Fields() {
 		out = binary.BigEndian.AppendUint32(out, math.Float32bits(*field))
 	}
@@ -87,7 +91,7 @@ func (m *message) encode() []byte {
 		var last object.Version
 		for _, it := range b.items {
 			out = binary.BigEndian.AppendUint16(binary.AppendUvarint(out, uint64(it.piece.Version-last)), uint16(it.lead))
-			out = append(out, byte(it.held)|flag(it.holds, flagHolds)|flag(it.reads, flagReads)|flag(it.piece.Index > 0, flagIndex))
+			out = append(out, byte(it.held|it.redeemed)|flag(it.redeemed != 0, flagRedeemed)|flag(it.holds, flagHolds)|flag(it.reads, flagReads)|flag(it.piece.Index > 0, flagIndex))
 			last = it.piece.Version
 			if it.piece.Index > 0 {
 				out = binary.AppendUvarint(out, uint64(it.piece.Index))
@@ -139,6 +143,9 @@ func decode(in []byte) (m message, err error) {
 			}
 			if flags&flagIndex != 0 {
 				it.piece.Index = int(number(maxPieceIndex))
+			}
+			if flags&flagRedeemed != 0 {
+				it = item{piece: it.piece, lead: lead, redeemed: it.held}
 			}
 			m.add(site, it)
 		}

@@ -42,6 +42,8 @@ const (
 type Listener interface {
 	// Heard says that a site has been reading a version's start, which this box leads.
 	Heard(object.Version, roster.Site)
+	// Redeemed says that a site-mate has read chunks that it took ahead, of a piece that this box leads.
+	Redeemed(object.Piece, object.ChunkSet)
 	// Pool gives the sum of the neighbourhood's accounts.
 	Pool(placement.Account)
 }
@@ -99,6 +101,13 @@ func (s *Scent) Reads(rec object.Record) {
 	s.addLocked(item{piece: rec.PieceOf(0), lead: rec.Name.LeadKey(0), reads: true})
 }
 
+// Redeems tells a piece's lead that this box has read chunks that it took ahead.
+func (s *Scent) Redeems(p object.Piece, lead object.LeadKey, chunks object.ChunkSet) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addLocked(item{piece: p, lead: lead, redeemed: chunks})
+}
+
 // Account tells of this box's account.
 func (s *Scent) Account(a placement.Account) {
 	s.mu.Lock()
@@ -114,6 +123,7 @@ func (s *Scent) addLocked(it item) {
 		it.held = old.held
 	}
 	it.reads = it.reads || old.reads
+	it.redeemed |= old.redeemed
 	if known || len(s.outgoing) < maxItems {
 		s.outgoing[it.piece] = it
 	}

@@ -16,10 +16,11 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
-type ear struct{ heard, boxes atomic.Int64 }
+type ear struct{ heard, redeemed, boxes atomic.Int64 }
 
-func (e *ear) Heard(object.Version, roster.Site) { e.heard.Add(1) }
-func (e *ear) Pool(a placement.Account)          { e.boxes.Store(int64(a.Boxes)) }
+func (e *ear) Redeemed(_ object.Piece, chunks object.ChunkSet) { e.redeemed.Add(int64(chunks)) }
+func (e *ear) Heard(object.Version, roster.Site)               { e.heard.Add(1) }
+func (e *ear) Pool(a placement.Account)                        { e.boxes.Store(int64(a.Boxes)) }
 
 func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -77,6 +78,41 @@ func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 		}
 		if n := ears["2-3"].boxes.Load(); n <= 10 {
 			t.Errorf("a box's price is set by %d boxes, which is no more than its site", n)
+		}
+	})
+}
+
+func TestWordOfChunksThatWereReadReachesTheirLeadAndStaysInTheSite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		world := peertest.New(1)
+		defer world.Close()
+		var nets []*peertest.Box
+		for i := range 12 {
+			nets = append(nets, world.Add(roster.Member{Box: roster.Box(fmt.Sprint(i%2, "-", i/2)), Site: roster.Site(fmt.Sprint(i % 2))}))
+		}
+		members := world.Roster()
+		boxes := map[roster.Box]*Scent{}
+		ears := map[roster.Box]*ear{}
+		for _, net := range nets {
+			name := net.Self().Box
+			boxes[name] = New(net, func() *roster.Roster { return members })
+			ears[name] = new(ear)
+			boxes[name].Listen(ears[name])
+			go boxes[name].Run(net.Context())
+		}
+		want := map[roster.Box]int64{}
+		for v := range 60 {
+			rec := object.Record{Name: object.Name(fmt.Sprint("b/", v)), Version: object.Version(v + 1), Size: 1}
+			reader := boxes[roster.Box(fmt.Sprint("0-", v%6))]
+			reader.Holds(rec.PieceOf(0), rec.Name.LeadKey(0), 1)
+			reader.Redeems(rec.PieceOf(0), rec.Name.LeadKey(0), 2)
+			want[reader.Leads(rec.Name, 0)[0].Box] += 2
+		}
+		time.Sleep(3 * time.Second)
+		for name, ear := range ears {
+			if got := ear.redeemed.Load(); got != want[name] {
+				t.Errorf("%s heard of chunks that add up to %d, and should have heard of %d", name, got, want[name])
+			}
 		}
 	})
 }

@@ -186,11 +186,17 @@ func (p *pieceRead) add(to Placement, rec object.Record, chunk int, priority mac
 		p.flush(to)
 		p.rec = rec
 		p.Piece = piece
+		p.Chunks = 0
 		p.Start = 0
+		p.Ahead = 0
 		p.open = true
 	}
-	if priority == machine.Start {
+	p.Chunks |= object.Only(chunk)
+	switch priority {
+	case machine.Start:
 		p.Start |= object.Only(chunk)
+	case machine.Soon:
+		p.Ahead |= object.Only(chunk)
 	}
 }
 

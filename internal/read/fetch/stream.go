@@ -110,7 +110,7 @@ func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool)
 	if !ok {
 		return data, false
 	}
-	f.Placement.Read(*rec, placement.Reading{Piece: rec.PieceOf(chunk), Start: object.Only(chunk), Short: true, ByClient: true})
+	f.Placement.Read(*rec, placement.Reading{Piece: rec.PieceOf(chunk), Chunks: object.Only(chunk), Start: object.Only(chunk), Short: true, ByClient: true})
 	if next := f.nextRange(*rec, span); len(next) > 0 {
 		f.step(func(now time.Duration) { f.expectLocked(*rec, next, now) })
 	}

@@ -91,10 +91,16 @@ const (
 	KindAskChunks
 	KindChunkData
 	KindNoChunks
-	KindGossip
+	_ // the gossip of format 5
 	KindConfirmClaim
 	KindHandover
 	KindUplinkQueue
+)
+
+// What neighbouring sites hold, read and have learned.
+const (
+	KindGossip Kind = 233 + iota
+	KindLessons
 )
 
 // Standing orders.
@@ -167,7 +173,7 @@ func (k Kind) Part() string {
 	switch {
 	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
-	case k >= KindOrder && k < KindParcel || k == KindGuesses || k == KindBooking:
+	case k >= KindOrder && k < KindParcel || k == KindGuesses || k == KindBooking || k == KindGossip || k == KindLessons:
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"

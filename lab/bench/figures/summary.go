@@ -36,6 +36,7 @@ func (r *Report) Summarise(out io.Writer) {
 	if kept, ok := r.Counters["tidewater_kept_remote_bytes_total"]; ok {
 		fmt.Fprintf(out, "Trusted holders: %.1f of the MB between sites, by their own count\n", kept/1e6)
 	}
+	r.summariseAhead(out)
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))
 	}

@@ -22,6 +22,9 @@ type box struct {
 	awake   bool
 	listing *placement.Listing
 	steps   *placement.Steps
+	// It asks for lessons again once it has counted lessonAt reads.
+	lessonAt int64
+	taughtAt time.Duration
 	// justRead has the names that steps has yet to see.
 	justRead []object.Name
 }
@@ -46,7 +49,6 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 		}
 		return rtt, ok
 	})
-	b.table.BeginFirstFill(m.DiskBytes)
 	b.table.Links = placement.Links{Site: s.rtt[s.index], UplinkBytesPerSecond: s.uplinkSpeed}
 	return b
 }
@@ -57,18 +59,22 @@ func (b *box) facts(rec object.Record, piece int) placement.Facts {
 }
 
 // read gets chunks for a client or a site-mate, who waits for waitBytes if the reading has a start.
-func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSet, waitBytes int64) (wait time.Duration, remote bool) {
+func (b *box) read(rec object.Record, r placement.Reading, waitBytes int64) (wait time.Duration, remote bool) {
 	b.awake = true
 	floor := b.floorFor(b.site, rec)
 	f := b.facts(rec, r.Piece.Index)
 	if floor == b {
 		return 0, false
 	}
-	if b.table.Read(r, func() placement.Facts { return f }, b.now) && !b.NoNews {
+	news := b.table.Read(r, func() placement.Facts { return f }, b.now)
+	if news.IsRead && !b.NoNews {
 		b.gossip(func(to *site) { b.lead(to, rec, 0).heard(rec, b.site) })
 	}
+	if news.Redeemed != 0 {
+		b.after(gossipDelay, func() { b.lead(b.site, rec, f.Piece.Index).table.Redeemed(f.Piece, news.Redeemed) })
+	}
 	c := b.copies[f.Piece]
-	missing := chunks &^ c.held
+	missing := r.Chunks &^ c.held
 	wait = max(0, c.arrives-b.now)
 	remote = wait > 0 && c.remote
 	if r.Start != 0 && b.now < c.asked { // it was still held back, and now goes at once
@@ -81,9 +87,11 @@ func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSe
 		return wait, remote
 	}
 	startIsHere := r.Start != 0 && r.Start&missing == 0
+	r.Chunks = missing
 	r.Start &= missing
+	r.Ahead &= missing
 	r.ByClient = false
-	trip, left := b.fetch(rec, f, r, missing, waitBytes, rest)
+	trip, left := b.fetch(rec, f, r, waitBytes, rest)
 	if f.Lead || !b.NoSpares {
 		b.keep(f, missing, trip, left)
 	}
@@ -94,18 +102,19 @@ func (b *box) read(rec object.Record, r placement.Reading, chunks object.ChunkSe
 }
 
 // fetch brings chunks that the box lacks: from a floor copy in its site, through its lead, or from another site.
-func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, chunks object.ChunkSet, waitBytes int64, u urgency) (trip time.Duration, remote bool) {
+func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, waitBytes int64, u urgency) (trip time.Duration, remote bool) {
 	piece := f.Piece.Index
+	bytes := r.Chunks.Bytes(int64(f.Bytes))
 	switch {
 	case b.floorFor(b.site, rec).site == b.site:
+		b.tally.messages += messagesFor(bytes)
 		return b.site.trip(b.site, waitBytes), false
 	case !f.Lead:
-		trip, remote = b.lead(b.site, rec, piece).read(rec, r, chunks, waitBytes)
+		b.tally.messages += messagesFor(bytes)
+		trip, remote = b.lead(b.site, rec, piece).read(rec, r, waitBytes)
 		return cmp.Or(trip, wire(waitBytes, b.site.insideSpeed)) + b.site.rtt[b.site.index], remote
 	}
-	bytes := chunks.Bytes(int64(f.Bytes))
-	b.tally.moved(bytes)
-	from, lost := b.source(b.site, rec, piece, chunks, waitBytes)
+	from, lost := b.source(b.site, rec, piece, r.Chunks, waitBytes)
 	if r.Start != 0 && !slices.Contains(b.floors[rec.Version], from) {
 		r.ByNeighbour = true
 		from.table.Read(r, func() placement.Facts { return from.facts(rec, piece) }, b.now)
@@ -113,8 +122,7 @@ func (b *box) fetch(rec object.Record, f placement.Facts, r placement.Reading, c
 	if r.Start != 0 {
 		u = start
 	}
-	queued := b.site.rtt[from.site.index] + b.site.inbound.cross(bytes, u, b.now)
-	return lost + max(queued, b.site.trip(from.site, waitBytes)), true
+	return lost + max(b.carry(from.site, b.site, bytes, u), b.site.trip(from.site, waitBytes)), true
 }
 
 func blocks(bytes int64) int64 {
@@ -123,8 +131,17 @@ func blocks(bytes int64) int64 {
 
 func (b *box) keep(f placement.Facts, chunks object.ChunkSet, after time.Duration, remote bool) {
 	worth, ok := b.table.Wants(f.Piece, chunks, f.Lead)
+	if !ok {
+		b.table.Missed(f.Piece, chunks)
+		return
+	}
+	b.store(f, chunks, worth, after, remote)
+}
+
+// store keeps chunks that will have come after some time, if they are worth their room.
+func (b *box) store(f placement.Facts, chunks object.ChunkSet, worth placement.Worth, after time.Duration, remote bool) {
 	need := blocks(chunks.Bytes(int64(f.Bytes)))
-	if !ok || !b.makeRoom(need, worth) {
+	if !b.makeRoom(need, worth) {
 		b.table.Missed(f.Piece, chunks)
 		return
 	}
@@ -195,7 +212,7 @@ func (b *box) heard(rec object.Record, from *site) {
 	}
 }
 
-func (b *box) published(rec, previous object.Record) {
+func (b *box) published(rec, previous object.Record, isOrdered bool) {
 	if !b.awake {
 		return
 	}
@@ -208,12 +225,8 @@ func (b *box) published(rec, previous object.Record) {
 			b.prefetchSoon(f.Piece)
 		}
 	}
-	if f := b.facts(rec, 0); f.Lead && !inherited {
-		b.table.List(f, b.now)
-		if !b.NoSiblings {
-			b.table.Expect(f, placement.NewSibling, 0, b.now)
-			b.prefetchSoon(f.Piece)
-		}
+	if f := b.facts(rec, 0); f.Lead && !inherited && !isOrdered && !b.NoSiblings && b.table.ExpectSibling(f, b.now) {
+		b.prefetchSoon(f.Piece)
 	}
 }
 
@@ -229,7 +242,7 @@ func (b *box) prefetch(p placement.Prefetch, u urgency) {
 	bytes := p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.prefetches++
 	asked := b.now + b.site.inbound.queue(u, b.now) - bulkInTheWay
-	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece}, p.Chunks, bytes, u)
+	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece, Chunks: p.Chunks, Ahead: p.Chunks}, bytes, u)
 	b.keep(f, p.Chunks, trip, remote)
 	if c, ok := b.copies[f.Piece]; ok && f.Lead {
 		c.asked = asked
@@ -244,6 +257,23 @@ func (b *box) tick() {
 		b.table.Forget(p)
 	}
 	b.fill()
+	if b.table.Reads() > b.lessonAt && b.now >= b.taughtAt+lessonGap && !b.NoLessons {
+		b.table.Learn(b.anyNeighbour().table.Lessons())
+		b.lessonAt = b.table.Reads() + b.table.ReadsPerAsk()
+		b.taughtAt = b.now
+	}
+}
+
+// anyNeighbour is the site's gateway, or for that a site-mate or another site's gateway.
+func (b *box) anyNeighbour() *box {
+	mates := b.site.members
+	if gateway := b.boxes[string(mates[0].Box)]; gateway != b {
+		return gateway
+	}
+	if others := b.site.hearers; len(others) > 0 && (len(mates) == 1 || b.random.IntN(2) == 0) {
+		return b.boxes[string(others[b.random.IntN(len(others))].members[0].Box)]
+	}
+	return b.boxes[string(mates[len(mates)-1-b.random.IntN(max(1, len(mates)-1))].Box)]
 }
 
 // fill prefetches the best candidates, while the uplink has idle time before the next tick.

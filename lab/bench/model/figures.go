@@ -5,11 +5,13 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/lab/bench/workload"
 )
 
@@ -62,6 +64,8 @@ func (t *tally) classify(client int64, s *site, rec object.Record, span object.S
 // Waits are one system's figures after the warmup.
 type Waits struct {
 	Mean, P99, P999, WorstSiteP99 time.Duration
+	// Tail is the mean wait from p98.5 to p99.5. The model's waits take few values, so it moves more smoothly than P99.
+	Tail time.Duration
 	// Finish50 and Finish99 are percentiles of the time to the last byte, of reads that are longer than a start.
 	Finish50, Finish99 time.Duration
 	// BoxHits is the share of reads that waited on no other box.
@@ -79,21 +83,39 @@ type Figures struct {
 	// Buckets has each bucket's per cent of the slowest hundredth of reads.
 	Buckets    map[string]float64
 	Prefetches int
+	// Yields and Messages cover the warmup too. Messages are chunks and their requests, for each read.
+	Yields   placement.Yields
+	Messages float64
+	// Save99 is the p99 of the time that a publish's floor copies take.
+	Save99 time.Duration
 }
 
 func (f Figures) String() string {
 	r := f.Rules
 	c := f.Cache
 	s := f.Shares
-	buckets := ""
-	for _, bucket := range slices.Sorted(maps.Keys(f.Buckets)) {
-		buckets += fmt.Sprintf(" %s %.0f", bucket, f.Buckets[bucket])
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1e3 }
+	over := func(a, b int64) float64 { return float64(a) / float64(b) }
+	var out strings.Builder
+	fmt.Fprintf(&out, "ms, of the cache's: tail %.1f of %.1f  p99 %.1f of %.1f  p99.9 %.1f of %.1f  worst site %.1f of %.1f",
+		ms(r.Tail), ms(c.Tail), ms(r.P99), ms(c.P99), ms(r.P999), ms(c.P999), ms(r.WorstSiteP99), ms(c.WorstSiteP99))
+	fmt.Fprintf(&out, "  finish p50 %.1f of %.1f p99 %.0f of %.0f  mean %.2f  save p99 %.0f\n",
+		ms(r.Finish50), ms(c.Finish50), ms(r.Finish99), ms(c.Finish99), ms(r.Mean), ms(f.Save99))
+	fmt.Fprintf(&out, "bytes, over the cache's: scored %.3f warmup %.3f all %.3f  messages a read %.2f  prefetches %d\n",
+		over(r.Bytes, c.Bytes), over(r.WarmupBytes, c.WarmupBytes), over(r.Bytes+r.WarmupBytes, c.Bytes+c.WarmupBytes), f.Messages, f.Prefetches)
+	fmt.Fprintf(&out, "%% of reads: at the box %.0f  left the site %.2f: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f\n",
+		100*r.BoxHits, 100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile])
+	out.WriteString("MB ahead, and % read:")
+	for rule, y := range f.Yields.All() {
+		if y.Ahead > 0 {
+			fmt.Fprintf(&out, " %s %d/%.0f", rule, y.Ahead/1e6, 100*over(y.Read, y.Ahead))
+		}
 	}
-	return fmt.Sprintf("box %.0f%% mean %.2f p99 %5.1f ms %.3f  p99.9 %5.1f  worst site %5.1f %.3f  finish p50 %.1f of %.1f p99 %.0f of %.0f  bytes %.3f warmup %.3f all %.3f  left the site %.2f%%: small %.2f large %.2f next range %.2f moved %.2f seek %.2f tile %.2f  prefetches %d  slowest:%s",
-		100*r.BoxHits, r.Mean.Seconds()*1e3, r.P99.Seconds()*1e3, r.P99.Seconds()/c.P99.Seconds(), r.P999.Seconds()*1e3, r.WorstSiteP99.Seconds()*1e3, r.WorstSiteP99.Seconds()/c.WorstSiteP99.Seconds(),
-		r.Finish50.Seconds()*1e3, c.Finish50.Seconds()*1e3, r.Finish99.Seconds()*1e3, c.Finish99.Seconds()*1e3,
-		float64(r.Bytes)/float64(c.Bytes), float64(r.WarmupBytes)/float64(c.WarmupBytes), float64(r.Bytes+r.WarmupBytes)/float64(c.Bytes+c.WarmupBytes),
-		100*(1-s[Hit]), 100*s[Small], 100*s[Large], 100*s[NextRange], 100*s[Moved], 100*s[Seek], 100*s[Tile], f.Prefetches, buckets)
+	out.WriteString("\n% of the slowest:")
+	for _, bucket := range slices.Sorted(maps.Keys(f.Buckets)) {
+		fmt.Fprintf(&out, " %s %.0f", bucket, f.Buckets[bucket])
+	}
+	return out.String()
 }
 
 // A ledger is one system's waits by site, and its bytes.
@@ -111,14 +133,16 @@ func (l *ledger) move(bytes int64, scored bool) {
 	}
 }
 
-func (l *ledger) summary() Waits {
-	p99 := func(waits []time.Duration) time.Duration {
-		slices.Sort(waits)
-		if len(waits) == 0 {
-			return 0
-		}
-		return waits[len(waits)*99/100]
+// p99 sorts waits.
+func p99(waits []time.Duration) time.Duration {
+	slices.Sort(waits)
+	if len(waits) == 0 {
+		return 0
 	}
+	return waits[len(waits)*99/100]
+}
+
+func (l *ledger) summary() Waits {
 	for _, waits := range l.waits {
 		l.WorstSiteP99 = max(l.WorstSiteP99, p99(waits))
 	}
@@ -130,6 +154,10 @@ func (l *ledger) summary() Waits {
 		l.Mean += wait
 	}
 	l.Mean /= time.Duration(len(all))
+	tail := all[len(all)*985/1000 : len(all)*995/1000+1]
+	for _, wait := range tail {
+		l.Tail += wait / time.Duration(len(tail))
+	}
 	l.P999 = all[len(all)*999/1000]
 	l.Finish99 = p99(l.finishes)
 	if len(l.finishes) > 0 {
@@ -139,12 +167,13 @@ func (l *ledger) summary() Waits {
 }
 
 type tally struct {
-	scored       bool
-	places       map[viewing]place
-	rules, cache ledger
-	counts       [causes]int
-	missed       map[string][]time.Duration // the waits of the reads that left their site, by bucket
-	prefetches   int
+	scored                      bool
+	places                      map[viewing]place
+	rules, cache                ledger
+	counts                      [causes]int
+	missed                      map[string][]time.Duration // the waits of the reads that left their site, by bucket
+	saves                       []time.Duration
+	prefetches, messages, reads int
 
 	origin *site
 	caches []siteCache
@@ -153,7 +182,7 @@ type tally struct {
 type siteCache struct {
 	pieces  *simplelru.LRU[object.Piece, int64]
 	free    int64
-	inbound inbound
+	inbound link
 }
 
 func (t *tally) open(w *workload.Workload, n *network) {
@@ -172,7 +201,8 @@ func (t *tally) open(w *workload.Workload, n *network) {
 
 func (t *tally) moved(bytes int64) { t.rules.move(bytes, t.scored) }
 
-func (t *tally) published(home *site, bytes int64) {
+func (t *tally) published(home *site, bytes int64, saved time.Duration) {
+	t.saves = append(t.saves, saved)
 	if home != t.origin {
 		t.cache.move(bytes, t.scored)
 	}
@@ -192,6 +222,7 @@ func (l *ledger) add(s *site, span object.Span, o outcome) {
 }
 
 func (t *tally) read(s *site, rec object.Record, span object.Span, o outcome, now time.Duration) {
+	t.reads++
 	cache := &t.caches[s.index]
 	cached := outcome{wait: s.trip(s, span.Start().Length), finish: s.trip(s, span.Length)}
 	for piece, end := span.Pieces(); piece < end; piece++ {
@@ -221,8 +252,16 @@ func (t *tally) read(s *site, rec object.Record, span object.Span, o outcome, no
 	}
 }
 
-func (t *tally) figures() Figures {
+func (t *tally) figures(boxes []*box) Figures {
 	f := Figures{Rules: t.rules.summary(), Cache: t.cache.summary(), Prefetches: t.prefetches}
+	f.Messages = float64(t.messages) / float64(t.reads)
+	f.Save99 = p99(t.saves)
+	for _, b := range boxes {
+		for rule, y := range b.table.Yields.All() {
+			f.Yields[rule].Ahead += y.Ahead
+			f.Yields[rule].Read += y.Read
+		}
+	}
 	reads := 0
 	for _, n := range t.counts {
 		reads += n

@@ -1,10 +1,11 @@
 // Package model plays a workload against the production placement rules in seconds, with no processes. It models round
-// trips, each uplink's inbound queue, disks and the lateness of gossip. It has no TCP, faults or control traffic, so it
+// trips, each uplink's two queues, orders, disks and the lateness of gossip. It has no TCP, faults or control traffic, so it
 // ranks rules and predicts no real figure.
 package model
 
 import (
 	"container/heap"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ type Options struct {
 	NoSiblings   bool // a new name is no hint
 	NoFill       bool // nothing is prefetched but on a hint or a new version
 	NoPool       bool // each box has a price of its own
+	NoOrders     bool
+	NoLessons    bool // each box learns alone
 	NoSpares     bool // a site keeps one copy of a piece, however hot
 }
 
@@ -35,23 +38,28 @@ const (
 	// gossipDelay is how long news takes from one site's box to another's, and gossipSites how many sites hear it.
 	gossipDelay = 1500 * time.Millisecond
 	gossipSites = 24
+	// lessonGap is the least time between a box's askings for lessons.
+	lessonGap = 5 * time.Second
 	// ledgerDelay is how long a box takes to hear of a publish.
 	ledgerDelay = 50 * time.Millisecond
 )
 
 type network struct {
 	Options
-	now     time.Duration
-	sites   []*site
-	boxes   map[string]*box
-	all     []*box
-	newest  map[object.Name]object.Record
-	names   []object.Name   // in order
-	records []object.Record // by version
-	floors  [][]*box        // by version
-	family  *custody.Family
-	later   eventQueue
-	tally   tally
+	now      time.Duration
+	sites    []*site
+	boxes    map[string]*box
+	all      []*box
+	newest   map[object.Name]object.Record
+	names    []object.Name   // in order
+	records  []object.Record // by version
+	floors   [][]*box        // by version
+	family   *custody.Family
+	series   map[seriesID]*series
+	episodes map[object.Version]episode
+	random   *rand.Rand
+	later    eventQueue
+	tally    tally
 }
 
 type site struct {
@@ -59,7 +67,7 @@ type site struct {
 	members                  []roster.Member
 	uplinkSpeed, insideSpeed float64         // bytes a second
 	rtt                      []time.Duration // by index
-	inbound                  inbound
+	inbound, outbound        link
 	hearers                  []*site
 	// nearest has the other sites, in order.
 	nearest []roster.Site
@@ -95,7 +103,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 		case workload.Phase:
 			n.tally.scored = e.Arg != workload.Warmup
 		case workload.Put:
-			n.publish(object.Name(e.Object), e.Count(), n.boxes[e.Box].site)
+			n.publish(object.Name(e.Object), e.Count(), n.boxes[e.Box])
 		case workload.Get:
 			rec, ok := n.newest[object.Name(e.Object)]
 			span := object.Span{Length: rec.Size}
@@ -107,13 +115,15 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 			}
 		}
 	}
-	return n.tally.figures(), nil
+	return n.tally.figures(n.all), nil
 }
 
 func newNetwork(w *workload.Workload, o Options) *network {
 	n := &network{
 		Options: o, boxes: map[string]*box{}, newest: map[object.Name]object.Record{},
 		records: []object.Record{{}}, floors: [][]*box{nil},
+		random: rand.New(rand.NewPCG(1, 1)),
+		series: map[seriesID]*series{}, episodes: map[object.Version]episode{},
 	}
 	scales := placement.Scales{Idle: time.Duration(float64(placement.DefaultIdle) / max(1, w.Compression))}
 	rtt := w.RoundTrips()
@@ -121,7 +131,8 @@ func newNetwork(w *workload.Workload, o Options) *network {
 		here := &site{
 			index:       i,
 			uplinkSpeed: min(s.UplinkMbit, s.BoxMbit) * 1e6 / 8,
-			inbound:     inbound{speed: s.UplinkMbit * 1e6 / 8},
+			inbound:     link{speed: s.UplinkMbit * 1e6 / 8},
+			outbound:    link{speed: s.UplinkMbit * 1e6 / 8},
 			insideSpeed: s.BoxMbit * 1e6 / 8,
 			nearby:      map[object.Piece][]*site{},
 			trains:      placement.NewTrains(uint64(i)),
@@ -199,18 +210,21 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 	return rec
 }
 
-func (n *network) publish(name object.Name, size int64, home *site) {
-	previous := n.newest[name]
-	rec := n.record(name, size, home.members[0].Site)
+func (n *network) publish(name object.Name, size int64, publisher *box) {
+	home := publisher.site
+	previous, isRewrite := n.newest[name]
+	rec := n.record(name, size, home.name())
+	var saved time.Duration
 	for _, b := range n.floors[rec.Version] {
 		if b.site != home {
-			n.tally.moved(size)
+			saved = max(saved, n.carry(home, b.site, size, rest))
 		}
 	}
-	n.tally.published(home, size)
+	n.tally.published(home, size, saved)
+	covered := n.dispatch(rec, isRewrite, publisher)
 	n.after(ledgerDelay, func() {
 		for _, b := range n.all {
-			b.published(rec, previous)
+			b.published(rec, previous, covered[b.site])
 		}
 	})
 }
@@ -248,8 +262,11 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 	left := false
 	first, end := span.Pieces()
 	for piece := first; piece < end; piece++ {
-		reading := placement.Reading{Piece: object.Piece{Version: rec.Version, Index: piece}, Start: span.Start().In(piece), Short: span.IsShort(), ByClient: true}
-		delay, remote := at.read(rec, reading, span.In(piece), span.Start().Length)
+		reading := placement.Reading{
+			Piece: object.Piece{Version: rec.Version, Index: piece}, Chunks: span.In(piece), Start: span.Start().In(piece),
+			Short: span.IsShort(), ByClient: true,
+		}
+		delay, remote := at.read(rec, reading, span.Start().Length)
 		finish = max(finish, delay)
 		if reading.Start != 0 {
 			wait = max(wait, delay)
@@ -261,6 +278,7 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 		cause = Hit
 	}
 	n.tally.read(at.site, rec, span, outcome{wait: wait, finish: finish, cause: cause}, n.now)
+	at.buyCredit(rec)
 	if span.Offset == 0 {
 		at.readName(rec.Name)
 	}

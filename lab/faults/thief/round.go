@@ -11,6 +11,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -21,8 +22,6 @@ const (
 	callTime = time.Second
 	// perRound is how many versions each box is told of one by one. The thief lies, but leaves floods to other tests.
 	perRound = 40
-	// accountFields is how many figures come before the news in a message of gossip.
-	accountFields = 16
 	// holdsAndReads says of a piece that a site has all four of its chunks, and is reading them.
 	holdsAndReads = 0x6f
 )
@@ -147,7 +146,7 @@ func (r round) claimDemand() {
 func (r round) gossip(some []object.Record) {
 	site := r.net.self.Site
 	body := []byte{byte(r.number % 2)} // to a gateway, or from one
-	for range accountFields {
+	for range new(placement.Account).Fields() {
 		body = binary.BigEndian.AppendUint32(body, math.Float32bits(1e9))
 	}
 	for _, rec := range some {
