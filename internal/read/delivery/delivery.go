@@ -81,6 +81,7 @@ func Open(cfg Config) *Delivery {
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
 		Copysets: cfg.Copysets,
+		OnFloor:  copies.OnFloor,
 		Queued:   func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
 	})
 	d.Engine = engine.New(engine.Config{

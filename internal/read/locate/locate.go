@@ -57,6 +57,8 @@ type Config struct {
 	Catalog  Catalog
 	// Has reports whether this box has a chunk.
 	Has func(rec object.Record, chunk int) bool
+	// OnFloor, if set, reports whether it has a floor copy, and so every chunk.
+	OnFloor func(rec object.Record) bool
 	// Kept, if set, has the trusted holders asked when all else fails. It reports whether this box has a kept copy.
 	Kept func(object.Record) bool
 	// Copysets, if set, has stand-ins worked out and asked when no holder answers.
@@ -142,6 +144,9 @@ func (l *Locator) Alone() bool {
 // OnBox reports whether this box has all of a span.
 func (l *Locator) OnBox(rec object.Record, span object.Span) bool {
 	run := Want{Record: rec, Span: span}.chunks()
+	if run.End-run.First > 1 && l.OnFloor != nil && l.OnFloor(rec) {
+		return true
+	}
 	for chunk := run.First; chunk < run.End; chunk++ {
 		if !l.Has(rec, chunk) {
 			return false
