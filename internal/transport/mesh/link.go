@@ -319,6 +319,8 @@ func (m *Mesh) attachLocked(c *connection) {
 	m.open++
 	if site := c.peer.Site; site != m.cfg.Self.Site {
 		m.crossings[site] = append(m.crossings[site], c)
+	} else {
+		m.mates = append(m.mates, c)
 	}
 }
 
@@ -331,7 +333,9 @@ func (m *Mesh) detachLocked(c *connection) bool {
 	m.currents.Delete(c.peer.Box)
 	m.open--
 	site := c.peer.Site
-	m.crossings[site] = slices.DeleteFunc(m.crossings[site], func(other *connection) bool { return other == c })
+	isThis := func(other *connection) bool { return other == c }
+	m.crossings[site] = slices.DeleteFunc(m.crossings[site], isThis)
+	m.mates = slices.DeleteFunc(m.mates, isThis)
 	return true
 }
 

@@ -39,6 +39,8 @@ const (
 	interestSpan = time.Minute
 	// A plan and the table of round trips cost in proportion to the network's size, and so they are kept for that long: 2 s among 4,000 boxes.
 	replanPerBox = 500 * time.Microsecond
+	// Among hundreds of sites some round trip is always drifting, which changes a plan little. For that alone it is kept driftLives times as long.
+	driftLives = 8
 	// A connection is in use for inUseSpan after a call. A box may have inUseFactor times its usual number of those: 40 MB.
 	inUseSpan   = 2 * time.Second
 	inUseFactor = 4
@@ -170,7 +172,7 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 		m.trips.publishedAt = now
 	}
 	trips := m.trips.published()
-	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < time.Duration(len(m.roster.Members()))*replanPerBox {
+	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < m.planLifeLocked(members) {
 		return
 	}
 	m.followMovesLocked(members, now)
@@ -189,6 +191,15 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 	for _, l := range m.links {
 		l.planned = warm[l.box]
 	}
+}
+
+// planLifeLocked is how long a plan is kept, whatever has changed.
+func (m *Mesh) planLifeLocked(members *roster.Roster) time.Duration {
+	life := time.Duration(len(m.roster.Members())) * replanPerBox
+	if members == m.roster && m.surveyedLocked() {
+		return life * driftLives
+	}
+	return life
 }
 
 // makeRoomLocked retires the least recently used connections that are outside the plan. Those in use are spared, up to a point:

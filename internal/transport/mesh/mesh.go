@@ -100,8 +100,9 @@ type Mesh struct {
 	mu    sync.RWMutex // also guards every link and connection
 	links map[roster.Box]*link
 	open  int // links that have a current connection
-	// crossings has those connections by site, for every site but this box's own.
+	// crossings has those connections by site, for every site but this box's own, whose are in mates.
 	crossings map[roster.Site][]*connection
+	mates     []*connection
 	// opening has, for each site to which this box must open a way, the link that is being dialled for that.
 	opening map[roster.Site]*link
 	sites   liveness.Sites

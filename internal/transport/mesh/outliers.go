@@ -77,14 +77,13 @@ func (m *Mesh) mayJudgeLocked() bool {
 	if m.isLateJudge() {
 		return false
 	}
-	mates := m.matesLocked()
 	late := 0
-	for _, c := range mates {
+	for _, c := range m.mates {
 		if c.link.alive.Service() >= judgeLag && !c.theirs.aside {
 			late++
 		}
 	}
-	return late <= max(liveness.Witnesses, len(mates)/lateOneIn)
+	return late <= max(liveness.Witnesses, len(m.mates)/lateOneIn)
 }
 
 // beginTrialLocked tries a site-mate with pings of so many bytes, if it can be probed, has roles to
@@ -170,7 +169,7 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 	gap = trial.Gap(probe)
 	if trial.Outlier() {
 		l.probeBytes = mateProbeBytes
-		gap *= time.Duration(max(1, len(m.matesLocked())/usualMates))
+		gap *= time.Duration(max(1, len(m.mates)/usualMates))
 	}
 	isUneven := probe.Delay <= r.path.Tolerance() && r.subject.isOftenLate()
 	return gap, !trial.Over() || isUneven
@@ -179,14 +178,13 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 // maySpareMateLocked reports whether half of the site would still have their roles without this
 // site-mate.
 func (m *Mesh) maySpareMateLocked(l *link) bool {
-	mates := m.matesLocked()
 	fit := 1 // this box
-	for _, c := range mates {
+	for _, c := range m.mates {
 		if c.link != l && c.link.fit() {
 			fit++
 		}
 	}
-	return 2*fit >= len(mates)+1
+	return 2*fit >= len(m.mates)+1
 }
 
 func (m *Mesh) endTrial(l *link) {
@@ -213,16 +211,6 @@ func (m *Mesh) announceVerdictLocked(l *link) {
 		m.cfg.Log.Info("no longer finding a box slow", "peer", l.box)
 	}
 	m.tellStandingLocked(c)
-}
-
-// matesLocked lists the current connections inside the site.
-func (m *Mesh) matesLocked() (mates []*connection) {
-	for _, l := range m.links {
-		if l.current != nil && !l.current.isFar() {
-			mates = append(mates, l.current)
-		}
-	}
-	return mates
 }
 
 // slow is peer.Link's Slow. Like fit, it needs Mesh.mu. To pass a site-mate over is to fetch its

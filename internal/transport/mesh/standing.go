@@ -55,7 +55,7 @@ func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted }
 // reviewStandingsLocked is a tick's work.
 func (m *Mesh) reviewStandingsLocked() {
 	m.countAccusersLocked()
-	for _, c := range m.matesLocked() {
+	for _, c := range m.mates {
 		m.tellStandingLocked(c)
 		if c.theirs.ailing && time.Since(c.ailingAt) < invitationLife {
 			m.doubtLocked(c.link)
@@ -65,15 +65,14 @@ func (m *Mesh) reviewStandingsLocked() {
 
 // countAccusersLocked has this box stand aside while most of its site-mates find it slow.
 func (m *Mesh) countAccusersLocked() {
-	mates := m.matesLocked()
 	accusers := 0
-	for _, c := range mates {
+	for _, c := range m.mates {
 		if c.theirs.accuses {
 			accusers++
 		}
 	}
 	m.accused = accusers > 0
-	outvoted := accusers >= liveness.Witnesses && 2*accusers > len(mates)
+	outvoted := accusers >= liveness.Witnesses && 2*accusers > len(m.mates)
 	if outvoted && !m.outvoted {
 		m.cfg.Log.Warn("standing aside, because site-mates find this box slow: check its cable, processor and disk", "site_mates", accusers)
 	} else if m.outvoted && !outvoted {
