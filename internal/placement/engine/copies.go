@@ -114,7 +114,7 @@ func (e *Engine) review(reads int) (quiet bool) {
 	}
 	e.quiet = e.quiet || reads == 0 && !(e.table.Pending() && e.mayGuess())
 	if reads > 0 {
-		e.Scent.Account(e.table.Account())
+		e.Scent.Account(e.table.Account(), reads)
 	}
 	quiet = e.quiet
 	e.mu.Unlock()

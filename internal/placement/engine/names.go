@@ -66,6 +66,7 @@ func (e *Engine) followNames(ctx context.Context) {
 		e.mu.Lock()
 		reads := e.burst.reads
 		e.burst.reads = nil
+		isWorthListing := e.table.IsWorthListing()
 		e.burst.length = placement.BurstTime
 		if e.now()-guessedAt >= guessMemory {
 			e.burst.length = learningTime
@@ -81,7 +82,9 @@ func (e *Engine) followNames(ctx context.Context) {
 			listing = placement.NewListing(e.Catalog.Names)
 			mates = now
 		}
-		e.list(listing, reads)
+		if isWorthListing {
+			e.list(listing, reads)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ const (
 	// maxOverspending times the limit: nothing is prefetched long before, and they stay finite.
 	wallSteepness   = 2
 	maxOverspending = 2
+	// At dearestListing even the smallest object needs a chance of 2%. Listing more names would only take time.
+	dearestListing = 0.02 / (object.BlockBytes + chunkOverheadBytes)
 	// chunkOverheadBytes stands for the messages and the index block that even the smallest chunk takes.
 	chunkOverheadBytes = object.BlockBytes
 )
@@ -58,6 +60,9 @@ func (a *Account) prices(isFull bool) (prices Prices) {
 	}
 	return prices
 }
+
+// IsWorthListing reports whether a name that nobody is known to have read might pay, as listing's price stands.
+func (t *Table) IsWorthListing() bool { return t.prices[ForListing] < dearestListing }
 
 // inBlocks is what so many bytes write.
 func inBlocks(bytes int64) int64 {

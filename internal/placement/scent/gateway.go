@@ -11,7 +11,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// flush moves the news on by one step, or leaves it to gather if the budget has no room.
+// flush moves the news on by one step, or leaves it to gather if the budget or the pace has no room.
 func (s *Scent) flush() {
 	if !s.net.Budget().Allows(budget.Hint, budget.Cost{Messages: 1}) {
 		s.wakeUp()
@@ -22,6 +22,10 @@ func (s *Scent) flush() {
 	gateway, ok := s.lead(members.In(s.self.Site), 0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !s.steps.take(1, now) {
+		s.wakeUp()
+		return
+	}
 	own := message{}
 	if s.account != nil {
 		own.account = *s.account
@@ -29,7 +33,7 @@ func (s *Scent) flush() {
 		s.account = nil
 	}
 	isGateway := !ok || gateway.Box == s.self.Box
-	if !isGateway || now.Sub(s.spoke) >= speakGap {
+	if !isGateway || len(s.outgoing) > 0 && now.Sub(s.spoke) >= speakGap && s.speeches.take(stepsPerSpeech, now) {
 		for _, it := range s.outgoing {
 			redemption := item{piece: it.piece, lead: it.lead, redeemed: it.redeemed}
 			if it.redeemed != 0 && isGateway {

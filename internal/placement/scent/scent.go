@@ -1,6 +1,6 @@
 // Package scent is the gossip by which neighbouring sites learn what each other hold and read.
 //
-// A site speaks through one gateway. Twice a second each box hands its news to the gateway, which once a second sends
+// A site speaks through one gateway. Up to twice a second each box hands its news to the gateway, which half as often sends
 // all of it in one message to each site nearby. That site's gateway passes each item on to the box that leads its piece.
 // So a box sends and hears about one message a tick, and a site a few dozen, however large the network.
 //
@@ -61,7 +61,9 @@ type Scent struct {
 	// outgoing is this box's news, and at a gateway its site-mates' too. account is this box's, if it has not been sent.
 	outgoing map[object.Piece]item
 	account  *placement.Account
+	steps    pace
 	// The rest is for a gateway.
+	speeches    pace
 	passOn      map[roster.Box]*message
 	untold      []roster.Box     // those in passOn, longest waiting first
 	accounts    map[string]dated // of site-mates, by "/" and name, and of other sites
@@ -108,11 +110,13 @@ func (s *Scent) Redeems(p object.Piece, lead object.LeadKey, chunks object.Chunk
 	s.addLocked(item{piece: p, lead: lead, redeemed: chunks})
 }
 
-// Account tells of this box's account.
-func (s *Scent) Account(a placement.Account) {
+// Account tells of this box's account, after so many more reads.
+func (s *Scent) Account(a placement.Account, reads int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.account = &a
+	s.steps.reads += reads
+	s.speeches.reads += reads
 	s.wakeUp()
 }
 

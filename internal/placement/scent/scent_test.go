@@ -68,7 +68,7 @@ func TestASiteTellsItsNewsOnceAndEachItemReachesItsLead(t *testing.T) {
 			boxes[holder].Holds(rec.PieceOf(0), rec.Name.LeadKey(0), 0)
 		}
 		for _, b := range boxes {
-			b.Account(placement.Account{Boxes: 1})
+			b.Account(placement.Account{Boxes: 1}, 1)
 		}
 		time.Sleep(3 * time.Second)
 		for _, rec := range records {
@@ -113,6 +113,60 @@ func TestWordOfChunksThatWereReadReachesTheirLeadAndStaysInTheSite(t *testing.T)
 			if got := ear.redeemed.Load(); got != want[name] {
 				t.Errorf("%s heard of chunks that add up to %d, and should have heard of %d", name, got, want[name])
 			}
+		}
+	})
+}
+
+func TestBoxesWithFewReadersGossipSeldomAndLoseNothing(t *testing.T) {
+	const (
+		sites    = 25
+		perSite  = 8
+		duration = 60
+	)
+	synctest.Test(t, func(t *testing.T) {
+		world := peertest.New(1)
+		defer world.Close()
+		var nets []*peertest.Box
+		for i := range sites * perSite {
+			site := fmt.Sprint(i % sites)
+			nets = append(nets, world.Add(roster.Member{Box: roster.Box(fmt.Sprint(site, "-", i/sites)), Site: roster.Site(site)}))
+		}
+		members := world.Roster()
+		everyEar := new(ear)
+		var boxes []*Scent
+		for _, net := range nets {
+			box := New(net, func() *roster.Roster { return members })
+			box.Listen(everyEar)
+			go box.Run(net.Context())
+			boxes = append(boxes, box)
+		}
+		var sent atomic.Int64
+		world.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+			if from != to {
+				sent.Add(1)
+			}
+			return true
+		})
+		told := 0
+		readTenASecond := func() {
+			for range 2 * duration {
+				for _, box := range boxes {
+					told++
+					box.Reads(object.Record{Name: object.Name(fmt.Sprint("b/", told)), Version: object.Version(told), Size: 1})
+					box.Account(placement.Account{Boxes: 1}, 5)
+				}
+				time.Sleep(time.Second / 2)
+			}
+		}
+		readTenASecond()
+		sent.Store(0)
+		readTenASecond()
+		if each := float64(sent.Load()) / duration / sites / perSite; each > 2.5 {
+			t.Errorf("a box sent %.1f messages a second", each)
+		}
+		time.Sleep(10 * time.Second)
+		if heard := everyEar.heard.Load(); heard != int64(told*(sites-1)) {
+			t.Errorf("%d reads were heard of %d times, in %d other sites", told, heard, sites-1)
 		}
 	})
 }

@@ -15,7 +15,9 @@ func (n *network) namesAfter(after object.Name, limit int) []object.Name {
 
 // readName does what the engine does with the name of an object that a client has begun.
 func (b *box) readName(name object.Name) {
-	b.list(name)
+	if b.table.IsWorthListing() {
+		b.list(name)
+	}
 	if b.NoSteps {
 		return
 	}
