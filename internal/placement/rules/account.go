@@ -15,7 +15,7 @@ const (
 	// nearly the same price as its neighbours, but feels its own spending before they have heard of it.
 	pooledBoxes = 32
 	// mostPooledNeed is how many times a box's own need the neighbourhood's counts for at most.
-	mostPooledNeed = 6
+	mostPooledNeed = 5
 	// Waits are counted in waitSteps, of which the first ends at firstWait and each is waitStep times the last.
 	waitSteps = 12
 	firstWait = 6 * time.Millisecond
@@ -31,7 +31,9 @@ type Account struct {
 	// Needed is the bytes that reads took from other sites, whether or not they came ahead. Like
 	// all of an account's, they are counted in whole blocks.
 	Needed float32
-	Rules  [reasons]Balance
+	// Allowed is how many bytes those needs let all rules waste.
+	Allowed float32
+	Rules   [reasons]Balance
 	// Of the Reads that clients began, so many waited on another site for longer than each step.
 	Reads  float32
 	Longer [waitSteps]float32
@@ -50,7 +52,7 @@ func (a *Account) Wasted() (bytes float32) {
 
 // Fields lists an account's numbers, for adding and encoding.
 func (a *Account) Fields() []*float32 {
-	fields := append(make([]*float32, 0, 3+waitSteps+2*reasons), &a.Boxes, &a.Needed, &a.Reads)
+	fields := append(make([]*float32, 0, 4+waitSteps+2*reasons), &a.Boxes, &a.Needed, &a.Allowed, &a.Reads)
 	for i := range a.Longer {
 		fields = append(fields, &a.Longer[i])
 	}
@@ -71,6 +73,7 @@ func (a *Account) Add(other Account, times float32) {
 // scaleBytes multiplies all that is counted in bytes.
 func (a *Account) scaleBytes(by float32) {
 	a.Needed *= by
+	a.Allowed *= by
 	for r := range a.Rules {
 		a.Rules[r].Wasted *= by
 		a.Rules[r].Read *= by
@@ -121,12 +124,14 @@ func (t *Table) Pool(sum Account) {
 // settle works out the prices, and what is slow, again.
 func (t *Table) settle() {
 	all := t.pooled
+	all.Allowed = min(all.Allowed, roomyDiskShare*all.Needed)
 	// Whatever neighbours claim to have needed, a box may waste only a bounded multiple of what it has needed itself.
 	if most := mostPooledNeed * (t.account.Needed + leastTrialBytes); all.Needed > most {
 		all.Boxes *= most / all.Needed
 		all.scaleBytes(most / all.Needed)
 	}
 	all.Add(t.account, 1)
-	t.prices = all.prices(t.rent > 0)
+	least, _ := t.diskTerms()
+	t.prices = all.prices(least)
 	t.slow = all.slow()
 }

@@ -88,7 +88,7 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 	// Whichever box brought a piece into the site has the site's copy, even if it only stood in for the lead.
 	e.lead = uplink
 	if uplink && (e.awaited || !t.isExpected(e)) { // an operator's fill earns no guesses
-		t.account.Needed += float32(inBlocks((chunks &^ e.unread).Bytes(int64(e.bytes))))
+		t.need((chunks &^ e.unread).Bytes(int64(e.bytes)))
 		if e.awaited {
 			t.account.waited(t.trip(e).Delay)
 		}

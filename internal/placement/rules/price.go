@@ -8,8 +8,8 @@ import (
 
 // A guess pays if the wait that it may save is worth the bytes that it may waste, at its rule's
 // price. The price is low while the rule's bytes are being read, and climbs as they are not. So
-// rules share one budget by what each has yielded, and one that goes wrong makes only itself dear
-// at first. The figures behind these constants are in journal/one-budget.md.
+// rules share one budget by what each has yielded, and one that goes wrong makes only itself dear.
+// The figures behind these constants are in journal/one-budget.md.
 
 const (
 	// While a disk has room, a wasted megabyte must be expected to save a tenth of a slow read. On a
@@ -21,10 +21,16 @@ const (
 	// little, and has most to gain.
 	trialShare      = 0.08
 	leastTrialBytes = 3e6
-	// While a disk has room, what has not been read yet still may be, so all rules together may
-	// waste as much as reads have needed, or else openingTrials. On a full one they may waste fullDiskShare.
-	openingTrials = 3
-	fullDiskShare = 0.4
+	// A p99 falls steeply once hardly more than a hundredth of reads leave their site, and till
+	// then very little. So the trial is scaled by reachableMisses over the share that do, within bounds.
+	reachableMisses = 0.06
+	leastTrialScale = 0.3
+	mostTrialScale  = 1.5
+	// All rules together may waste a share of what reads have needed, or else openingTrials. The
+	// share is larger while a disk has room, since what has not been read yet still may be.
+	roomyDiskShare = 1.2
+	fullDiskShare  = 0.25
+	openingTrials  = 3
 	// At that limit prices are e to the wallSteepness times their least. They stop rising at
 	// maxOverspending times the limit: nothing is prefetched long before, and they stay finite.
 	wallSteepness   = 2
@@ -38,27 +44,46 @@ const (
 // Prices have, for each rule, the Cost that a guess must expect to save for each byte that it expects to waste.
 type Prices [reasons]float64
 
-// prices are an account's, at a box whose disk is full or has room.
-func (a *Account) prices(isFull bool) (prices Prices) {
-	// A fourth power leaves a price nearly alone until the limit is close.
-	pressure := func(wasted float32, limit float64) float64 {
-		share := float64(wasted) / limit
-		return share * share * share * share
-	}
+// pressure is a fourth power, which leaves a price nearly alone until the limit is close.
+func pressure(wasted float32, limit float64) float64 {
+	share := float64(wasted) / limit
+	return share * share * share * share
+}
+
+// prices works them out from the least.
+func (a *Account) prices(least float64) (prices Prices) {
 	opening := leastTrialBytes * max(1, float64(a.Boxes))
-	least := leastPrice
-	limit := max(openingTrials*opening, float64(a.Needed))
-	if isFull {
-		least = fullDiskPrice
-		limit = leastTrialBytes + fullDiskShare*float64(a.Needed)
+	limit := max(openingTrials*opening, float64(a.Allowed))
+	all := min(pressure(a.Wasted(), limit), pressure(maxOverspending, 1))
+	misses := float64((a.Longer[0] + 1) / (a.Reads + 1))
+	trial := max(opening, trialShare*float64(a.Needed)) * min(mostTrialScale, max(leastTrialScale, reachableMisses/misses))
+	// Each rule is credited with a chunk, so that each has a part.
+	var allRead float64
+	for _, rule := range a.Rules {
+		allRead += float64(rule.Read) + object.ChunkBytes
 	}
-	all := pressure(a.Wasted(), limit)
-	common := least * math.Exp(wallSteepness*min(all, pressure(maxOverspending, 1)))
-	trial := max(opening, trialShare*float64(a.Needed))
 	for r, rule := range a.Rules {
-		prices[r] = common * (1 + pressure(rule.Wasted, trial+float64(rule.Read)))
+		// Others' waste stops no rule that is within its own part of the limit.
+		part := limit * (float64(rule.Read) + object.ChunkBytes) / allRead
+		wall := math.Exp(wallSteepness * min(all, pressure(rule.Wasted, part)))
+		prices[r] = least * wall * (1 + pressure(rule.Wasted, trial+float64(rule.Read)))
 	}
 	return prices
+}
+
+// diskTerms are the least price, and the share of the bytes that reads need which may be wasted.
+func (t *Table) diskTerms() (least float64, wasteShare float32) {
+	if t.rent > 0 {
+		return fullDiskPrice, fullDiskShare
+	}
+	return leastPrice, roomyDiskShare
+}
+
+// need counts bytes that a read has taken from another site.
+func (t *Table) need(bytes int64) {
+	_, wasteShare := t.diskTerms()
+	t.account.Needed += float32(inBlocks(bytes))
+	t.account.Allowed += wasteShare * float32(inBlocks(bytes))
 }
 
 // IsWorthListing reports whether a name that nobody is known to have read might pay, as listing's price stands.

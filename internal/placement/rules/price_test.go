@@ -8,26 +8,50 @@ import (
 )
 
 func TestARuleThatIsNotReadGrowsDearAndOneThatIsReadDoesNot(t *testing.T) {
-	a := Account{Boxes: 1, Needed: 1000e6}
+	a := Account{Boxes: 1, Needed: 1000e6, Allowed: 1000e6}
 	a.Rules[ForListing] = Balance{Wasted: 250e6, Read: 10e6}
 	a.Rules[ForNextRange] = Balance{Wasted: 250e6, Read: 600e6}
-	prices := a.prices(false)
+	prices := a.prices(leastPrice)
 	if prices[ForListing] < 50*leastPrice || prices[ForNextRange] > 1.5*leastPrice {
 		t.Errorf("for the same waste, listing pays %.1f times the least price and next ranges %.1f",
 			prices[ForListing]/leastPrice, prices[ForNextRange]/leastPrice)
 	}
 }
 
-func TestAllRulesTogetherStopAtTheBudgetThoughEachIsWithinItsShare(t *testing.T) {
+func TestPastTheBudgetOnlyARuleThatIsWithinItsPartGoesOn(t *testing.T) {
 	const surestGain = 1 / leastMissChance / object.PieceBytes
-	for isFull, limit := range map[bool]float32{false: 1000e6, true: fullDiskShare * 1000e6} {
-		a := Account{Boxes: 1, Needed: 1000e6}
-		for r := range a.Rules {
-			a.Rules[r] = Balance{Wasted: 1.5 * limit / float32(reasons), Read: a.Needed / float32(reasons)}
-		}
-		if price := a.prices(isFull)[ForNextRange]; price < surestGain {
-			t.Errorf("with a full disk %v, a sure guess still pays %g at one and a half times the budget", isFull, price)
-		}
+	a := Account{Boxes: 1, Needed: 1000e6, Allowed: 250e6}
+	a.Rules[ForScent] = Balance{Wasted: 300e6, Read: 300e6}
+	a.Rules[ForNextRange] = Balance{Wasted: 100e6, Read: 600e6}
+	prices := a.prices(leastPrice)
+	if prices[ForScent] < surestGain || prices[ForNextRange] > 2*leastPrice {
+		t.Errorf("scent pays %g for each byte, and next ranges %g", prices[ForScent], prices[ForNextRange])
+	}
+}
+
+func TestWhatWasSpentWhileADiskHadRoomIsNoDebtOnceItIsFull(t *testing.T) {
+	const room = 1000
+	l := newLead(room)
+	for v := 1; v <= room; v++ {
+		l.read(piece(v, 0), true)
+	}
+	l.account.Rules[ForScent] = Balance{Wasted: l.account.Needed / 2, Read: l.account.Needed}
+	l.read(piece(room+1, 0), true)
+	l.settle()
+	if l.rent == 0 || l.prices[ForScent] > 2*fullDiskPrice {
+		t.Errorf("with a rent of %g, scent pays %g for each byte", l.rent, l.prices[ForScent])
+	}
+}
+
+func TestLessIsTriedWhereSoManyReadsMissThatNoGuessWouldMoveTheP99(t *testing.T) {
+	price := func(misses float32) float64 {
+		a := Account{Boxes: 1, Needed: 1000e6, Allowed: 1000e6, Reads: 1000}
+		a.Longer[0] = misses
+		a.Rules[ForListing].Wasted = 60e6
+		return a.prices(leastPrice)[ForListing]
+	}
+	if few, many := price(20), price(250); many < 10*few {
+		t.Errorf("the price is %g where 2%% of reads miss, and %g where 25%% do", few, many)
 	}
 }
 

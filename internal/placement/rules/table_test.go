@@ -195,7 +195,7 @@ func TestARuleThatIsSeldomReadWastesLittleMoreThanItsTrial(t *testing.T) {
 
 func TestANeighbourWhoClaimsHugeNeedsCannotMakePrefetchingFree(t *testing.T) {
 	l := newLead(1)
-	l.Pool(Account{Boxes: 1, Needed: 1e15, Rules: [reasons]Balance{ForScent: {Read: 1e15}}})
+	l.Pool(Account{Boxes: 1, Needed: 1e15, Allowed: 1e15, Rules: [reasons]Balance{ForScent: {Read: 1e15}}})
 	l.account.Needed = 100e6
 	l.account.Rules[ForScent].Wasted = 10 * 100e6
 	l.settle()

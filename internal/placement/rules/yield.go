@@ -117,7 +117,7 @@ func (t *Table) repay(e *entry, chunks object.ChunkSet) {
 	bytes := t.writeOff(e, chunks)
 	t.Yields[e.reason].Read += bytes
 	t.account.Rules[e.reason].Read += float32(inBlocks(bytes))
-	t.account.Needed += float32(inBlocks(bytes))
+	t.need(bytes)
 }
 
 // writeOff takes those of some chunks that are owed off the account, and returns their size.
