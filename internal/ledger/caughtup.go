@@ -16,6 +16,9 @@ const reviewEvery = time.Second
 // entries that this box once had or could not record, or may be a second ledger. It waits a little for entries that are on their way.
 func (l *Ledger) CaughtUp(ctx context.Context) error {
 	if l.Unfit() != nil {
+		if l.sound.Load() && l.replica.OnlySyncHangs() {
+			return object.ErrSyncHangs
+		}
 		return object.Refuse(object.NotNow, "this box's disk is full or failing, so it can't tell which version is the newest; try another box")
 	}
 	if l.sound.Load() {

@@ -19,6 +19,10 @@ const TokenPrefix = "token/"
 // not got that in time.
 var ErrTooFarBehind = Refuse(NotNow, "this box is too far behind to know the newest version; try again, or try another box")
 
+// ErrSyncHangs refuses a read at a box whose catalogue is sound, and can't be added to. A trusted
+// box's excerpt may yet answer it.
+var ErrSyncHangs = Refuse(NotNow, "this box's disk is failing, so it can't tell which version is the newest; try another box")
+
 // A Topic is all that one request looks up in a catalogue.
 type Topic struct {
 	// Host is empty if the request came by an address, or by no port.

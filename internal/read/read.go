@@ -133,12 +133,13 @@ func (r *Reader) Open(ctx context.Context, q api.Query) (answer api.Answer, err 
 // try takes a read's steps, once.
 func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) error {
 	began := time.Now()
-	if err := r.Catalog.CaughtUp(ctx); err != nil {
-		return &setback{error: err, lacksEntries: true, position: r.Catalog.Position()}
+	unfit := r.Catalog.CaughtUp(ctx)
+	if unfit != nil && !errors.Is(unfit, object.ErrSyncHangs) {
+		return &setback{error: unfit, lacksEntries: true, position: r.Catalog.Position()}
 	}
 	judgedAt := r.Catalog.Position() // as freshness was last judged
 	hasJudgedAgain := false
-	e := version.Evidence{Fresh: r.Catalog.Fresh(ctx)}
+	e := version.Evidence{Fresh: unfit == nil && r.Catalog.Fresh(ctx), SyncHangs: unfit != nil}
 	if !e.Fresh {
 		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}

@@ -64,7 +64,7 @@ func (s *seeker) urgency(q *api.Query, e *version.Evidence, position object.Vers
 	if !e.MayBeInReach(position) {
 		return object.AskNever
 	}
-	if e.Waited.Wall > crowdedAfter {
+	if e.Waited.Wall > crowdedAfter || e.SyncHangs {
 		if _, isKnown := s.Catalog.Newest(q.Name); isKnown {
 			return object.AskFirst
 		}

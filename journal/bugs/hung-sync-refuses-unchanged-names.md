@@ -6,8 +6,10 @@
 
 **Cause.** Such a box is not cut off, so it owes the newest version, and it asks nobody whether it has that.
 
-**Open.** `b227680a` served a name if a trusted box said that it had not changed. An independent tester then got two wrong answers where there had been refusals, so that was undone.
+**First try.** `b227680a` served a name if a trusted box said that it had not changed. An independent tester then got two wrong answers where there had been refusals, so that was undone.
 The word was about one name, and not about all that leads a URL to it. It missed a takedown under another spelling, and a host name that had since been given to a bucket.
 A fix needs a trusted box to vouch for the whole request.
 
-**Test.** `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` in `lab/e2e/disks` is expected to fail.
+**Fix.** An excerpt does that. Such a box now waits a second for one, serves by it, and refuses all else. A name that has changed is still refused, since its excerpt must be synced first. So are listings and redirects.
+
+**Test.** `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` in `lab/e2e/disks` passes.

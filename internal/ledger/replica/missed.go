@@ -14,7 +14,7 @@ import (
 
 const (
 	// A box whose sync has taken lateAfter says that its disk is sick. It answers as any box that is behind, since its lease
-	// is not renewed meanwhile. After hungAfter it answers nothing.
+	// is not renewed meanwhile. After hungAfter it answers only what a trusted box vouches for.
 	lateAfter = 2 * time.Second
 	hungAfter = 20 * time.Second
 	// tendEvery is how often a box looks whether its disk has hung, or has recovered.
@@ -67,6 +67,11 @@ func (r *Replica) Unrecorded() error {
 
 // Unfit is Unrecorded, but nil for that warning, and for a sync that is only slow.
 func (r *Replica) Unfit() error { return r.diskError(hungAfter) }
+
+// OnlySyncHangs reports whether the replica is Unfit for no other reason than a write that has yet to end.
+func (r *Replica) OnlySyncHangs() bool {
+	return errors.Is(r.Unfit(), errLate) && r.openMiss() == nil && !r.IsHung()
+}
 
 func (r *Replica) diskError(syncTime time.Duration) error {
 	if since := r.writingSince.Load(); since != nil && time.Since(*since) > syncTime {

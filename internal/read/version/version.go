@@ -27,6 +27,8 @@ const (
 	RejoinGrace = 3 * time.Second
 	// catchUpWait is how long a read waits for entries that its client or a holder has seen. It leaves time to refuse within a second.
 	catchUpWait = 700 * time.Millisecond
+	// vouchWait is how long a read waits for an excerpt at a box whose sync hangs. A site-mate would do better than a longer wait.
+	vouchWait = time.Second
 	// A starved box takes itself for cut off when no fresher box has answered for quietTime, of which it listened for quietListening.
 	quietTime      = 3 * time.Second
 	quietListening = time.Second
@@ -77,6 +79,8 @@ type Evidence struct {
 	Waited Age
 	// Fresh is whether the catalogue had everything a few seconds ago.
 	Fresh bool
+	// SyncHangs is whether the box has long had entries that its disk won't take. It is late, and no wait will cure that.
+	SyncHangs bool
 	// LagSigns matter only if it is not.
 	LagSigns
 	// Asked is whether the read has asked the ledger if the name exists, and Confirmed whether that was answered.
@@ -243,6 +247,12 @@ func (e Evidence) UntilLastSearch() time.Duration {
 func choose(q Query, c Catalog, e Evidence) Step {
 	position := c.Position()
 	own := position - e.Ahead // the box is as late as ever, and may yet catch up
+	if e.SyncHangs && !e.Fresh && (e.LacksView || !e.isSpared(q, c)) {
+		if e.MayBeInReach(own) && e.Waited.Wall < vouchWait {
+			return Step{Action: Wait, Position: position}
+		}
+		return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
+	}
 	if e.LacksView {
 		if e.MayBeInReach(own) && e.Waited.Wall < ledgerWait {
 			return Step{Action: Wait, Position: position}

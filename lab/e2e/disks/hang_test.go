@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -92,12 +91,7 @@ func TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers(t *testin
 	for _, name := range []string{replaced.Name, deleted.Name, "menus/unknown"} {
 		harness.Must(t, hung.Get(name).Refuses(http.StatusServiceUnavailable))
 	}
-	answer := hung.Get(unchanged.Name)
-	symptom := answer.Is(unchanged)
-	if symptom != nil {
-		harness.Must(t, answer.Refuses(http.StatusServiceUnavailable))
-	}
-	knownbug.Expect(t, "hung-sync-refuses-unchanged-names", symptom)
+	harness.Must(t, hung.Get(unchanged.Name).Is(unchanged))
 }
 
 func TestABoxWithASlowDiskServesAClientTheVersionThatItHasJustSeenElsewhere(t *testing.T) {
