@@ -15,7 +15,6 @@ package consult
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -331,7 +330,7 @@ func (s *Service) ask(ctx context.Context, e errand) {
 	got, err := s.obtain(ctx, q, nil)
 	var h heard
 	switch {
-	case err != nil && !errors.Is(err, peer.ErrBusy) && s.Catalog.Summary().Format < catalog.Format6:
+	case err != nil && s.Catalog.Summary().Format < catalog.Format6:
 		h = s.askOlderBuild(ctx, q.Topic)
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
 	case err == nil && got.excerpt.AsOf >= least:
