@@ -13,7 +13,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [call-is-refused-while-its-service-compiles](call-is-refused-while-its-service-compiles.md) | a first call gets 503 after 9 s | `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
-| [deploy-fails-while-a-venue-catches-up](deploy-fails-while-a-venue-catches-up.md) | a deploy fails if one of its holders is far behind | `TestADeploysCensusCountsAHolderThatIsBehind` |
 | [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after many elections, a cut-off box refuses a client with cookies every name that it has read | `TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
@@ -85,6 +84,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [late-box-is-not-told](late-box-is-not-told.md) | a late box that got no excerpt served what was erased, or after a restart what was closed |
 | [unnamed-copy-is-missed-in-a-large-network](unnamed-copy-is-missed-in-a-large-network.md) | with no leader and no named holder, a reader found only the first choices of stand-in |
 | [hung-sync-refuses-unchanged-names](hung-sync-refuses-unchanged-names.md) | once a sync had taken 20 s, every read was refused |
+| [deploy-fails-while-a-venue-catches-up](deploy-fails-while-a-venue-catches-up.md) | a deploy failed if one of its holders was far behind |
 | [late-box-deletes-another-buckets-file](late-box-deletes-another-buckets-file.md) | a write went to the bucket that a late box took its host name for |
 | [late-box-serves-a-closed-file-by-its-number](late-box-serves-a-closed-file-by-its-number.md) | a read by number, or of a new site's home page, skipped a late box's wait |
 | [lost-and-found-misorders-a-deploy-that-a-backup-split](lost-and-found-misorders-a-deploy-that-a-backup-split.md) | `lost+found` claimed an order that it could not know |

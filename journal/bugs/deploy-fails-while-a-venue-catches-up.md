@@ -6,8 +6,8 @@
 
 **Cause.** A box that is behind takes uploads. A deploy then asks its holders for each file by number, and that box doesn't yet know the number.
 
-**Open.** No fix has been tried. The question would have to name the upload and its hash. To leave the question out would release files whose holders have died since.
+**Fix.** A holder that fails to answer by number is asked again, with the records. It reads its copies as before. To leave the question out would release files whose holders have died since.
 
-**Test.** `TestADeploysCensusCountsAHolderThatIsBehind` in `internal/custody/repair` is expected to fail.
+**Test.** `TestADeploysCensusCountsAHolderThatIsBehind` in `internal/custody/repair`.
 
-**Cost.** None.
+**Cost.** Such a deploy waits 5 s for the first answer, and sends that holder a record for each of its files. A holder on 0.3.0 still fails it.

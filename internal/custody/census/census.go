@@ -66,6 +66,7 @@ type Census struct{ cfg Config }
 func New(cfg Config) *Census {
 	c := &Census{cfg: cfg}
 	wire.Handle(cfg.Net, peer.KindCensus, c.answer)
+	wire.Handle(cfg.Net, peer.KindCensusByRecord, c.answerByRecord)
 	return c
 }
 
@@ -211,7 +212,13 @@ func (c *Census) heldBy(ctx context.Context, box roster.Box, versions []object.V
 	defer cancel()
 	ctx, stop := peer.WhileAlive(ctx, c.cfg.Net, box)
 	defer stop()
+	asked := time.Now()
 	has, err := wire.Ask[[]bool](ctx, c.cfg.Net, box, peer.KindCensus, peer.Urgent, versions)
+	isForFloor := versions[0] == hashThem && !isThorough(versions)
+	hasWaitedForEntries := err != nil && ctx.Err() == nil && time.Since(asked) >= roundTimeout
+	if isForFloor && hasWaitedForEntries {
+		has, err = c.askByRecord(ctx, box, versions)
+	}
 	if err != nil || len(has) != len(versions) {
 		return nil
 	}
@@ -223,13 +230,29 @@ func (c *Census) heldBy(ctx context.Context, box roster.Box, versions []object.V
 	return held
 }
 
+// askByRecord is for a holder that may be too far behind to know the numbers. It took the uploads all the same.
+func (c *Census) askByRecord(ctx context.Context, box roster.Box, versions []object.Version) ([]bool, error) {
+	records := make([]object.Record, len(versions))
+	for i, v := range versions {
+		records[i], _ = c.cfg.Ledger.Lookup(v) // one that has been erased is zero, as hashThem is
+	}
+	return wire.Ask[[]bool](ctx, c.cfg.Net, box, peer.KindCensusByRecord, peer.Urgent, records)
+}
+
+func checkQuestion(from roster.Member, versions int) error {
+	if !from.Trusted {
+		return object.Refuse(object.Forbidden, "census from %s: only trusted boxes take one", from.Box)
+	}
+	if versions == 0 || versions > versionsPerQuestion {
+		return object.Refuse(object.Malformed, "census from %s: a question lists 1 to %d versions", from.Box, versionsPerQuestion)
+	}
+	return nil
+}
+
 // answer says for each version whether this box has a floor copy.
 func (c *Census) answer(ctx context.Context, from roster.Member, versions []object.Version) ([]bool, error) {
-	if !from.Trusted {
-		return nil, object.Refuse(object.Forbidden, "census from %s: only trusted boxes take one", from.Box)
-	}
-	if len(versions) == 0 || len(versions) > versionsPerQuestion {
-		return nil, object.Refuse(object.Malformed, "census from %s: a question lists 1 to %d versions", from.Box, versionsPerQuestion)
+	if err := checkQuestion(from, len(versions)); err != nil {
+		return nil, err
 	}
 	hashUntil := time.Now().Add(hashTime)
 	waiting, cancel := context.WithTimeout(ctx, roundTimeout)
@@ -246,13 +269,32 @@ func (c *Census) answer(ctx context.Context, from roster.Member, versions []obje
 		case !kept:
 		case versions[0] != hashThem:
 			has[i] = c.holds(rec)
-		case time.Now().Before(hashUntil) && ctx.Err() == nil:
-			has[i] = c.cfg.Floor.Verify(rec) == nil
-		case !isThorough(versions):
-			has[i] = c.cfg.Ledger.Age(rec) < recentlyHashed && c.holds(rec)
+		default:
+			has[i] = c.reads(ctx, rec, hashUntil, isThorough(versions))
 		}
 	}
 	return has, nil
+}
+
+// answerByRecord is answer for BelowFloor, by a trusted box's records in place of this box's own.
+func (c *Census) answerByRecord(ctx context.Context, from roster.Member, records []object.Record) ([]bool, error) {
+	if err := checkQuestion(from, len(records)); err != nil {
+		return nil, err
+	}
+	hashUntil := time.Now().Add(hashTime)
+	has := make([]bool, len(records))
+	for i, rec := range records {
+		has[i] = rec.Version != 0 && c.reads(ctx, rec, hashUntil, false)
+	}
+	return has, nil
+}
+
+// reads reports whether a copy is intact. Once the time is up it takes a recent one on trust, unless it is to be thorough.
+func (c *Census) reads(ctx context.Context, rec object.Record, until time.Time, isThorough bool) bool {
+	if time.Now().Before(until) && ctx.Err() == nil {
+		return c.cfg.Floor.Verify(rec) == nil
+	}
+	return !isThorough && c.cfg.Ledger.Age(rec) < recentlyHashed && c.holds(rec)
 }
 
 // holds looks at the file itself, since the store may have yet to notice that it was changed or removed.

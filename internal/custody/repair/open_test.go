@@ -101,16 +101,19 @@ func TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies(t *testing.T) {
 }
 
 func TestADeploysCensusCountsAHolderThatIsBehind(t *testing.T) {
-	var symptom error
 	scenario(t, 3, 1, func(t *testing.T, n *custodytest.Network) {
 		n.Blind("s1-0")
 		rec, err := n.Try("s0-0", n.Upload(2000))
 		if err != nil || len(rec.Holders) != custody.FloorBoxes {
 			t.Fatalf("it is on %v: %v", rec.Holders, err)
 		}
+		time.Sleep(3 * time.Second) // for the box that asks to have the record
 		if n.Box("s0-0").Census.BelowFloor(t.Context(), []object.Version{rec.Version})[rec.Version] {
-			symptom = fmt.Errorf("version %d is said to be below its floor", rec.Version)
+			t.Errorf("version %d is said to be below its floor", rec.Version)
+		}
+		n.Box("s1-0").Disk.Rot("floor/", 0)
+		if !n.Box("s0-0").Census.BelowFloor(t.Context(), []object.Version{rec.Version})[rec.Version] {
+			t.Error("it vouched for a copy that has rotted")
 		}
 	})
-	knownbug.Expect(t, "deploy-fails-while-a-venue-catches-up", symptom)
 }

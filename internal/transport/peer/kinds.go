@@ -68,6 +68,9 @@ const (
 	KindCensus
 )
 
+// A census for a holder that is behind, and so is sent the records.
+const KindCensusByRecord Kind = 37
+
 // A pull that says more than a name.
 const KindPullRequest Kind = 170
 
