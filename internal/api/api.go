@@ -46,6 +46,8 @@ type Query struct {
 	// what it has resolved it by, or nil for the box's own catalogue.
 	IsResolved bool
 	Excerpt    *object.Excerpt
+	// Spent is how long the request had waited when its door resolved it again.
+	Spent time.Duration
 	// StandsFor are the other names that the door has looked at on the way to this one.
 	StandsFor []object.Name
 	// RestsOn are those that an origin's reader has. It goes by the box's own catalogue, so an

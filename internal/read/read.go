@@ -139,7 +139,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	judgedAt := r.Catalog.Position() // as freshness was last judged
 	hasJudgedAgain := false
-	e := version.Evidence{Fresh: unfit == nil && r.Catalog.Fresh(ctx), SyncHangs: unfit != nil}
+	e := version.Evidence{Fresh: unfit == nil && r.Catalog.Fresh(ctx), SyncHangs: unfit != nil, Spent: q.Spent}
 	if !e.Fresh {
 		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}

@@ -217,7 +217,7 @@ func TestTheSeededTestAsksByEveryDoor(t *testing.T) {
 	s := &story{tokens: []credentials{{}}, numbered: []object.Record{{}}}
 	probes := slices.Concat(s.probes(), s.writes())
 	ownPath := regexp.MustCompile(`^"/?(-/[a-z]+/?)"$`)
-	isLookUp := regexp.MustCompile(`^(Reader\.Open|hits\.Hit|Catalog\.(List|BucketAt)|r\.Resolve|api\.(BucketAtHost|ConfirmHost|CheckHost|RefuseForeign))$`)
+	isLookUp := regexp.MustCompile(`^(Keyring\.Bearer|Reader\.Open|hits\.Hit|Catalog\.(List|BucketAt)|r\.Resolve|api\.(BucketAtHost|ConfirmHost|CheckHost|RefuseForeign))$`)
 	for _, folder := range []string{"frontend/web", "frontend/s3", "service"} {
 		inspect(t, folder, func(function string, node ast.Node) {
 			switch node := node.(type) {

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // A scene has one ordinary box that will lag.
@@ -238,6 +239,37 @@ func TestALateBoxTakesARevokedTokenAtNoDoor(t *testing.T) {
 			s.Errorf("a good token got %+v", got)
 		}
 		s.inSecondCut(check)
+	})
+}
+
+func TestAServiceIsNotRunByPowersThatItsBoxWasToldHaveChanged(t *testing.T) {
+	playScene(t, func(s *scene) {
+		const call = "/-/run/blue/app.wasm"
+		if got := s.late.ask(probe{method: "GET", host: address, path: call}); got.status == http.StatusServiceUnavailable {
+			s.Fatalf("before the change it got %+v", got)
+		}
+		s.starve(s.laggards())
+		s.configure("blue", object.BucketChange{Writable: &[]string{"state/"}})
+		time.Sleep(version.VisibleIn)
+		s.expect(address, "/blue/terms.txt", http.StatusOK)
+		s.inSecondCut(func() { s.expect(address, call, http.StatusServiceUnavailable) })
+	})
+}
+
+func TestALateBoxHoldsARequestForTenSecondsAtMostHoweverOftenItIsResolved(t *testing.T) {
+	playScene(t, func(s *scene) {
+		s.starve(s.laggards())
+		s.publish("blue/terms.txt", false)
+		time.Sleep(version.VisibleIn)
+		s.world.SetRTT(func(a, b roster.Site) time.Duration {
+			if a != b && (a == s.late.Site || b == s.late.Site) {
+				return 700 * time.Millisecond
+			}
+			return 2 * time.Millisecond
+		})
+		if got := s.expect(address, "/blue/never", http.StatusServiceUnavailable); got.took > version.VisibleIn {
+			s.Errorf("it took %v", got.took)
+		}
 	})
 }
 

@@ -99,6 +99,9 @@ func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
 	q.Host = c.resolved.Host.Host
 	q.IsResolved = true
 	q.Excerpt = c.excerpt
+	if c.excerpt != nil {
+		q.Spent = time.Since(c.began)
+	}
 	if c.resolved.IsForeign {
 		return answer, api.RefuseForeign(c.ctx, c.Reader, c.Catalog, &q, c.bucket)
 	}

@@ -113,6 +113,7 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 		return err
 	}
 	fe.resolved(&l.query, a.host)
+	l.query.Spent = l.spent
 	if l.query.Patience > 0 {
 		l.query.Patience = max(l.query.Patience-l.spent, time.Millisecond)
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/frames"
@@ -104,8 +103,8 @@ func (s *Service) keepSynced(ctx context.Context) {
 }
 
 func (s *Service) write(file *toldFile) (err error) {
-	all, serial, bytes := s.told.all()
-	if len(all) == 0 {
+	bytes, serial := s.told.size()
+	if bytes == 0 {
 		file.close()
 		s.told.synced.Store(serial)
 		_ = os.Remove(s.Path) // if it stays, it is overtaken again after the next start
@@ -118,7 +117,7 @@ func (s *Service) write(file *toldFile) (err error) {
 		file.File, err = frames.Create(s.Path + ".new")
 	}
 	if err == nil {
-		err = file.add(all, s.Origin())
+		err = file.add(s.told.after(file.serial), s.Origin())
 	}
 	if err == nil && isNew {
 		err = durable.Rename(s.Path+".new", s.Path)
@@ -127,15 +126,15 @@ func (s *Service) write(file *toldFile) (err error) {
 		_ = os.Remove(s.Path + ".new") // for its room
 		return fmt.Errorf("write in %s: %w", filepath.Dir(s.Path), err)
 	}
-	file.serial = serial
-	s.told.synced.Store(serial)
+	s.told.synced.Store(max(serial, file.serial))
 	return nil
 }
 
-// add appends and syncs those of some excerpts that the file lacks.
+// add appends and syncs some excerpts.
 func (f *toldFile) add(all []*kept, origin uint64) error {
 	var added []frame
-	for _, k := range slices.DeleteFunc(all, func(k *kept) bool { return k.serial <= f.serial }) {
+	for _, k := range all {
+		f.serial = k.serial
 		if !f.terms[k.TermsHash] {
 			added = append(added, frame{Terms: k.terms.encoded})
 			f.terms[k.TermsHash] = true

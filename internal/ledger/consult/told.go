@@ -2,7 +2,6 @@ package consult
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -150,15 +149,24 @@ func (t *told) wakeWriter() {
 	}
 }
 
-// all lists what is kept, in the order of its serials, and gives the last serial and the bytes.
-func (t *told) all() (all []*kept, serial uint64, bytes int) {
+// size is the bytes of what is kept, and the last serial that was given.
+func (t *told) size() (bytes int, serial uint64) {
 	t.mu.Lock()
-	all = slices.Collect(maps.Values(t.facts))
-	serial = t.serial
-	bytes = t.bytes
+	defer t.mu.Unlock()
+	return t.bytes, t.serial
+}
+
+// after lists what has been kept since a serial, in order.
+func (t *told) after(serial uint64) (all []*kept) {
+	t.mu.Lock()
+	for _, k := range t.facts {
+		if k.serial > serial {
+			all = append(all, k)
+		}
+	}
 	t.mu.Unlock()
 	slices.SortFunc(all, func(a, b *kept) int { return cmp.Compare(a.serial, b.serial) })
-	return slices.Compact(all), serial, bytes
+	return slices.Compact(all)
 }
 
 func (t *told) isBeyond(position object.Version) bool { return t.furthest.Load() > uint64(position) }

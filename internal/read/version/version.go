@@ -77,6 +77,8 @@ type Age struct{ Wall, Listened time.Duration }
 type Evidence struct {
 	// Waited is the read's own age.
 	Waited Age
+	// Spent is how long its request had waited before, by other views.
+	Spent time.Duration
 	// Fresh is whether the catalogue had everything a few seconds ago.
 	Fresh bool
 	// SyncHangs is whether the box has long had entries that its disk won't take. It is late, and no wait will cure that.
@@ -254,13 +256,13 @@ func choose(q Query, c Catalog, e Evidence) Step {
 		return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 	}
 	if e.LacksView {
-		if e.MayBeInReach(own) && e.Waited.Wall < ledgerWait {
+		if e.MayBeInReach(own) && e.mayWaitForLedger() {
 			return Step{Action: Wait, Position: position}
 		}
 		return Step{Action: Refuse, Err: object.ErrTooFarBehind, Lacks: LacksEntries, Position: position}
 	}
 	if !e.Fresh && e.late(own) && !e.isSpared(q, c) {
-		if e.Waited.Wall < ledgerWait || e.Waited.Listened < 2*quietListening {
+		if e.mayWaitForLedger() || e.Waited.Listened < 2*quietListening {
 			return Step{Action: Wait, Position: position}
 		}
 		if e.knowsBetter(own) {
@@ -296,6 +298,8 @@ func choose(q Query, c Catalog, e Evidence) Step {
 	step.Stale = !e.Fresh || step.Record.Version != newest.Version
 	return step
 }
+
+func (e Evidence) mayWaitForLedger() bool { return e.Spent+e.Waited.Wall < ledgerWait }
 
 // lacksGivenUp reports whether a name has had nothing published since a position that was given up.
 func lacksGivenUp(c Catalog, newest object.Record, seen object.Version) bool {
@@ -339,7 +343,7 @@ func exact(q Query, c Catalog, e Evidence) Step {
 		return notNow("version %d is older than the least asked for, %d", q.Version, q.MinVersion)
 	}
 	if position := c.Position(); q.Version > position && (!e.Fresh || mayExist(q, position)) {
-		if !e.Fresh && e.Advertised >= q.Version && e.Waited.Wall < ledgerWait {
+		if !e.Fresh && e.Advertised >= q.Version && e.mayWaitForLedger() {
 			return Step{Action: Wait, Position: position} // it is on its way, or an excerpt is
 		}
 		return e.catchUp(position, q.Version)
