@@ -46,3 +46,5 @@ Four had changed: a closed bucket, a deletion, a new host name and a new version
 
 **Wrong guesses.** Asking nothing while the lease held, so that the box could overtake its excerpts, left reads unanswered for 7 s. It now stops only while its confirmation is under 2.5 s old.
 If any newer fact overruled a read, two URLs of a busy name could starve each other. So a read need only get as far as the first news that it met.
+A test of the room for 8,000 names first made a sync for each, which took minutes on a shared disk. Two soaks that ran beside it failed on an origin's fetch, as every publish took 3 to 17 s.
+On real boxes a name that was never published was held for 14 s, since each resolution began its 9 s again. They now share them.
