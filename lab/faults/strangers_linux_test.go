@@ -41,6 +41,8 @@ const (
 	strangerPause = time.Second
 	// A rider gives up after riderPatience.
 	riderPatience = 2 * time.Second
+	// shownFailures of each kind of rider are logged, which is one more than may fail.
+	shownFailures = 3
 	// The box's machine seems to have maxPeakMB, and it may open boxFiles. That gives its HTTP port 83 MB and 12,000 connections, which the attacks overfill.
 	maxPeakMB = 300
 	boxFiles  = 16_000
@@ -152,7 +154,7 @@ func TestStrangersKeepALargerBoxWithinItsMemory(t *testing.T) {
 	}
 }
 
-// "TLS reads that wait" fails in this way if the machine is slow. Here the burst is too long for any.
+// This burst is longer than a rider's patience on any machine.
 func TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime(t *testing.T) {
 	const waits = "GET /app/menu HTTP/1.1\r\nHost: box\r\nTidewater-Min-Version: 99999999999\r\nPrefer: wait=60\r\n\r\n"
 	a := attack{protocol: "http/1.1", connections: 12_000, text: sameText(waits), hasOneThread: true}
@@ -201,6 +203,7 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 	}
 	_, address, _ := strings.Cut(box.URL, "://")
 
+	began := time.Now()
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	defer stop()
 	var workers sync.WaitGroup
@@ -211,7 +214,7 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 	}
 	var stalls []judge.Span
 	workers.Go(func() {
-		for began := time.Now(); ctx.Err() == nil; {
+		for ctx.Err() == nil {
 			if stall, stalled := napForStall(began); stalled {
 				stalls = append(stalls, stall)
 			}
@@ -233,6 +236,7 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 		send, want        []byte
 		newConnection     bool
 		asked, failed     atomic.Int64
+		waits             riderWaits
 	}{
 		{name: "small reads", method: "GET", url: box.URL + "/app/menu", want: menu.Bytes, newConnection: true},
 		{name: keptRiders, method: "GET", url: box.URL + "/app/menu", want: menu.Bytes},
@@ -251,8 +255,12 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 				workers.Go(func() {
 					r.asked.Add(1)
 					request, _ := http.NewRequest(r.method, r.url, bytes.NewReader(r.send))
-					if answer := send(client, request); (answer.Has(http.StatusOK) != nil || !bytes.Equal(answer.Body, r.want)) && r.failed.Add(1) == 1 {
-						t.Logf("the first of the %s to fail: %d %v", r.name, answer.Status, answer.Err)
+					asked := time.Now()
+					answer := send(client, request)
+					r.waits.add(time.Since(asked))
+					if (answer.Has(http.StatusOK) != nil || !bytes.Equal(answer.Body, r.want)) && r.failed.Add(1) <= shownFailures {
+						t.Logf("one of the %s failed, %.2f s into the attack, after %.2f s: %d %v",
+							r.name, asked.Sub(began).Seconds(), time.Since(asked).Seconds(), answer.Status, answer.Err)
 					}
 				})
 			}
@@ -266,16 +274,35 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", box.PID))
 	harness.Must(t, err)
 	peakKB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
-	report := fmt.Sprintf("%d connections opened, a peak of %d MB; failed:", opened.Load(), peakKB*1024/1e6)
+	report := fmt.Sprintf("%d connections opened, a peak of %d MB of %d; failed:", opened.Load(), peakKB*1024/1e6, machineMB)
 	for i := range riders {
 		r := &riders[i]
-		report += fmt.Sprintf(" %d of %d %s,", r.failed.Load(), r.asked.Load(), r.name)
+		report += fmt.Sprintf(" %d of %d %s (p99 %d ms),", r.failed.Load(), r.asked.Load(), r.name, r.waits.p99().Milliseconds())
 		if 100*r.failed.Load() > r.asked.Load() {
 			unserved = append(unserved, r.name)
 		}
 	}
 	t.Logf("%s and the test itself stalled at %v", report, stalls)
 	return unserved, peakKB*1024 <= machineMB*1e6
+}
+
+// riderWaits shows a verdict's margin. The verdict fails when the p99 reaches riderPatience.
+type riderWaits struct {
+	mu  sync.Mutex
+	all []time.Duration
+}
+
+func (w *riderWaits) add(wait time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.all = append(w.all, wait)
+}
+
+func (w *riderWaits) p99() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slices.Sort(w.all)
+	return w.all[len(w.all)-1-len(w.all)/100]
 }
 
 // occupy holds one connection until the box ends it. It looks for that without reading.
