@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -52,5 +53,18 @@ func TestACompilerKeepsTheBoxsPriorityWhileTheAllowanceLasts(t *testing.T) {
 	defer p.Close()
 	if p.idle[0].isLowered.Load() {
 		t.Error("it was lowered")
+	}
+}
+
+func TestWorkersKeepToTheCoresOfABoxThatIsHeldToFew(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	s := New(nil, t.TempDir())
+	defer s.Stop()
+	w, err := startWorker([]string{"/bin/sh", "-c", `test "$GOMAXPROCS" = 1`}, &s.allowance)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := w.process.Wait(); err != nil || s.allowance.cores != 1 {
+		t.Errorf("services may use a share of %d cores, and a worker that looked for its one thread gave %v", s.allowance.cores, err)
 	}
 }

@@ -59,15 +59,17 @@ type Sandbox struct {
 // Machine code is kept below dir while it is in use.
 func New(command []string, dir string) *Sandbox {
 	life, end := context.WithCancel(context.Background())
+	// A box that is held to a few threads, as by a container's quota, has no claim to the rest of the machine.
+	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	return &Sandbox{
 		life:       life,
 		end:        end,
 		command:    command,
 		dir:        dir,
 		anchor:     durable.AnchorOf(dir),
-		maxWorkers: min(max(workersPerCore*min(runtime.GOMAXPROCS(0), runtime.NumCPU()), fewestWorkers), mostWorkers),
+		maxWorkers: min(max(workersPerCore*cores, fewestWorkers), mostWorkers),
 		compiles:   make(chan struct{}, maxCompiles),
-		allowance:  allowance{cores: runtime.NumCPU()},
+		allowance:  allowance{cores: cores},
 		programs:   map[*Program]bool{},
 		loads:      map[string]int{},
 		loadEnded:  make(chan struct{}),

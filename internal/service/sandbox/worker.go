@@ -47,7 +47,7 @@ type worker struct {
 
 func startWorker(command []string, allowed *allowance) (*worker, error) {
 	process := exec.Command(command[0], command[1:]...)
-	process.Env = []string{}
+	process.Env = []string{fmt.Sprint("GOMAXPROCS=", allowed.cores)}
 	process.Dir = "/"
 	process.Stderr = os.Stderr
 	process.SysProcAttr = confinement()
