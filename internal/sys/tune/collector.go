@@ -13,16 +13,20 @@ import (
 const (
 	// leastSlackBytes may always be allocated between two collections.
 	leastSlackBytes = 32 << 20
-	// Beyond that, the heap grows by one byte for each scannedPerSlack that are scanned, or each livePerSlack that are swept.
-	scannedPerSlack = 2
+	// Beyond that, the heap grows by slackPerScanned bytes for each that is scanned, or one for each livePerSlack that are swept.
+	slackPerScanned = 2
 	livePerSlack    = 16
+	// It takes at most one part in freePerSlack of the memory that is free.
+	freePerSlack = 4
 )
 
 // gcPercent is the GOGC that gives a heap its slack. live includes the stacks, as it does for the runtime.
-func gcPercent(liveBytes, scannedBytes uint64) int {
+func gcPercent(liveBytes, scannedBytes, limitBytes uint64) int {
 	// The runtime's least heap is this much times GOGC.
 	const runtimeLeastBytes = 4 << 20
-	slack := max(leastSlackBytes, scannedBytes/scannedPerSlack, liveBytes/livePerSlack)
+	wanted := max(scannedBytes*slackPerScanned, liveBytes/livePerSlack)
+	free := limitBytes - min(liveBytes, limitBytes)
+	slack := max(leastSlackBytes, min(wanted, free/freePerSlack))
 	return int(100 * slack / max(liveBytes, runtimeLeastBytes))
 }
 
@@ -34,6 +38,7 @@ func PaceCollector(ctx context.Context) error {
 		{Name: "/gc/scan/stack:bytes"},
 		{Name: "/gc/scan/total:bytes"},
 		{Name: "/gc/gogc:percent"},
+		{Name: "/gc/gomemlimit:bytes"},
 	}
 	collected := make(chan struct{}, 1)
 	for {
@@ -44,7 +49,7 @@ func PaceCollector(ctx context.Context) error {
 			return nil
 		}
 		metrics.Read(samples)
-		want := gcPercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64())
+		want := gcPercent(samples[0].Value.Uint64()+samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[4].Value.Uint64())
 		now := int(samples[3].Value.Uint64())
 		if max(want-now, now-want) > want/tolerance {
 			debug.SetGCPercent(want)
