@@ -26,50 +26,95 @@ type conn struct {
 	in   *bufio.Reader
 	// lastAnswered is zero until the first request has been.
 	lastAnswered time.Time
+	// idle resumes a parked connection once it has been idle for too long. It is nil until the first request has been answered.
+	idle *time.Timer
 	// head is kept only for its memory.
 	head []byte
 }
 
-// Serve answers a connection's requests in turn, and closes it. The socket's read deadline is for the first of them.
+// Serve answers a connection's requests in turn, and closes it in the end. It may return long before that.
+// The socket's read deadline is for the first request.
 func Serve(port *exchange.Port, w *wire.Conn) {
-	defer w.Slot.Close()
 	c := &conn{port: port, wire: w, in: bufio.NewReaderSize(w, bufferBytes)}
-	for c.await() {
-		rationed := c.takeUp()
-		s := &stream{conn: c}
-		isWhole := s.serve(rationed)
-		switch {
-		case !isWhole:
-			return
-		case !s.endBody() || s.isFinal && c.in.Buffered()+w.Socket.Unread() > 0:
-			w.Linger()
-			return
-		case s.isFinal:
-			w.SayGoodbye()
-			return
-		}
-		c.lastAnswered = time.Now()
-		if s.hasMovedDeadline.Load() {
-			c.allow(port.Timeouts.Idle)
-		}
-	}
-	w.SayGoodbye()
+	c.serve(c.peek())
 }
 
-// await reports whether another request has begun. Moving the deadline for each
-// would wake a second thread, so it is moved only once it has passed.
-func (c *conn) await() bool {
-	for {
-		_, err := c.in.Peek(1)
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			return err == nil
+func (c *conn) resume() {
+	c.wire.SetRest()
+	c.serve(c.await())
+}
+
+// serve goes on from a wait for a request, until the connection ends or is parked.
+func (c *conn) serve(waitErr error) {
+	for ; waitErr == nil; waitErr = c.await() {
+		if !c.answer() {
+			c.close()
+			return
 		}
-		idle := time.Since(c.lastAnswered)
-		if idle >= c.port.Timeouts.Idle {
-			return false
-		}
-		c.allow(c.port.Timeouts.Idle - idle)
 	}
+	if waitErr != wire.ErrParked {
+		c.wire.SayGoodbye()
+		c.close()
+	}
+}
+
+// answer reports whether another request may follow.
+func (c *conn) answer() bool {
+	w := c.wire
+	rationed := c.takeUp()
+	s := &stream{conn: c}
+	isWhole := s.serve(rationed)
+	switch {
+	case !isWhole:
+		return false
+	case !s.endBody() || s.isFinal && c.in.Buffered()+w.Socket.Unread() > 0:
+		w.Linger()
+		return false
+	case s.isFinal:
+		w.SayGoodbye()
+		return false
+	}
+	c.lastAnswered = time.Now()
+	if c.idle == nil || s.hasMovedDeadline.Load() {
+		w.SetRest()
+	}
+	if c.idle == nil {
+		w.OnResume(c.resume)
+		c.idle = time.AfterFunc(c.port.Timeouts.Idle, w.Unpark)
+	}
+	return true
+}
+
+// await returns nil when another request has begun. Moving the deadline for each
+// would wake a second thread, so it is moved only once it has passed.
+func (c *conn) await() error {
+	for c.in.Buffered() == 0 {
+		idleAt := c.lastAnswered.Add(c.port.Timeouts.Idle)
+		if time.Now().After(idleAt) {
+			return c.peek()
+		}
+		err := c.wire.AwaitOrPark(c.peek)
+		if err == wire.ErrParked {
+			c.idle.Reset(time.Until(idleAt))
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		c.wire.SetRest()
+	}
+	return nil
+}
+
+func (c *conn) peek() error {
+	_, err := c.in.Peek(1)
+	return err
+}
+
+func (c *conn) close() {
+	if c.idle != nil {
+		c.idle.Stop()
+	}
+	c.wire.Slot.Close()
 }
 
 // takeUp has a GET wait for its turn in an overload, before any memory is spent on it.

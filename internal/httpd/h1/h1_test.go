@@ -13,6 +13,8 @@ import (
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/sys/poll"
+	"harborline.example/tidewater/internal/sys/stack"
 )
 
 type handler func(context.Context, *exchange.Response)
@@ -46,9 +48,12 @@ func serve(t *testing.T, cfg exchange.Config) (net.Conn, <-chan struct{}) {
 
 func serveOn(tcp net.Conn, cfg exchange.Config) {
 	slot := connlimit.New(connlimit.Limits{Connections: 1, Bytes: 1 << 30}).Admit(tcp, time.Now(), ConnectionBytes)
-	conn, _ := wire.New(tcp.(*net.TCPConn), slot, cfg.Timeouts.Stall)
+	poller, _ := poll.New()
+	defer poller.Close()
+	conn, _ := wire.New(tcp.(*net.TCPConn), slot, cfg.Timeouts.Stall, wire.NewParking(poller, new(stack.Pool)))
 	tcp.SetReadDeadline(time.Now().Add(cfg.Timeouts.Header))
 	Serve(exchange.NewPort(context.Background(), cfg), conn)
+	<-slot.Kept.Done()
 }
 
 const (

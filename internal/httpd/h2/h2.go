@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// ConnectionBytes is roughly the memory of an idle connection, without TLS. Most is its stack, and HPACK's table.
+	// ConnectionBytes is roughly the memory of an idle connection, without TLS. Most is HPACK's table.
 	ConnectionBytes = 9 << 10
 
 	// maxStreams may be open. As many again may have been reset, and still have their handlers.
@@ -44,7 +44,6 @@ type Server struct {
 	port                 *exchange.Port
 	slowTurns, loneTurns *sleep.Queue
 	stacks               *stack.Pool
-	began                time.Time
 }
 
 // NewServer makes a Server whose handlers run on a pool of goroutines.
@@ -54,7 +53,6 @@ func NewServer(port *exchange.Port, stacks *stack.Pool) *Server {
 		stacks:    stacks,
 		slowTurns: sleep.NewQueue(maxTurn),
 		loneTurns: sleep.NewQueue(maxLoneTurn),
-		began:     time.Now(),
 	}
 }
 
@@ -71,7 +69,7 @@ type conn struct {
 	block   headerBlock
 	// isGreeted is set once the client's first settings have come.
 	isGreeted bool
-	// isRestDue is set if restTime has passed in the middle of a frame.
+	// isRestDue is set once the read deadline has passed, until it is set again.
 	isRestDue bool
 	// isInBurst is set while the latest frame is a header, which more may follow.
 	isInBurst bool
@@ -116,6 +114,7 @@ func (s *Server) Serve(w *wire.Conn, cipher uint16) {
 		return
 	}
 	w.Slot.OnStop(c.sendAway)
+	w.OnResume(c.read)
 	c.read()
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -19,8 +20,6 @@ const (
 	maxLoneTurn = 25 * time.Millisecond
 	// answersPerRound keeps a rider with one read from waiting behind hundreds from each of the others.
 	answersPerRound = 16
-	// After one or two restTimes, a goroutine whose stack has grown gives the connection to a fresh one.
-	restTime = 250 * time.Millisecond
 	// While maxStuck answers can't send their first byte, making more would only fill memory. One more is begun in each
 	// stuckTime even so, since a client may leave some answers unread and still want another.
 	maxStuck  = 4
@@ -40,19 +39,12 @@ type turns struct {
 	heldUntil time.Time
 }
 
-// read is the reading goroutine. It returns when the connection ends, or another has taken over.
+// read is the reading goroutine. It returns when the connection ends or is parked, or another has taken over.
 func (c *conn) read() {
-	c.isRestDue = false
-	c.setRest(true)
+	c.isRestDue = true
 	for {
-		if !c.wire.HasBuffered() {
-			if !c.answerReady() {
-				return
-			}
-			if c.isRestDue || errors.Is(c.wire.Await(), os.ErrDeadlineExceeded) { // any other error will come again
-				go c.rest()
-				return
-			}
+		if !c.wire.HasBuffered() && !c.answerAndAwait() {
+			return
 		}
 		err := c.readFrame()
 		if err != nil {
@@ -62,26 +54,33 @@ func (c *conn) read() {
 	}
 }
 
-// rest waits for the client on the smallest of stacks.
-func (c *conn) rest() {
-	c.mu.Lock()
-	hasTurn := c.hasTurnLocked()
-	c.setRest(len(c.ready) > 0) // their turn will come in time
-	c.mu.Unlock()
-	if !hasTurn {
-		_ = c.wire.Await() // an error will come again
+// answerAndAwait returns when there is something to read, and reports whether this is still the reading goroutine.
+func (c *conn) answerAndAwait() bool {
+	for {
+		if c.isRestDue { // before the look at what is ready, so that no call of wakeReader is lost
+			c.isRestDue = false
+			c.wire.SetRest()
+		}
+		if !c.answerReady() {
+			return false
+		}
+		err := c.await()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err != wire.ErrParked // any other error will come again
+		}
+		c.isRestDue = true
 	}
-	c.stacks.Go(c.read)
 }
 
-// setRest says whether a wait for the client ends when a rest is due.
-func (c *conn) setRest(isDue bool) {
-	var deadline time.Time
-	if isDue {
-		// All connections rest at the same moments, so a quiet box wakes once for them.
-		deadline = c.began.Add(time.Since(c.began).Truncate(restTime) + 2*restTime)
+// await keeps the goroutine while reads are ready, since their turn will come in time.
+func (c *conn) await() error {
+	c.mu.Lock()
+	hasReady := len(c.ready) > 0
+	c.mu.Unlock()
+	if hasReady {
+		return c.wire.Await()
 	}
-	_ = c.wire.Socket.SetReadDeadline(deadline) // if the socket is closed, the next read says so
+	return c.wire.AwaitOrPark(c.wire.Await)
 }
 
 // wakeReader has the reading goroutine look at what is ready.
@@ -102,8 +101,10 @@ func (c *conn) Read(p []byte) (int, error) {
 			c.spawnReadyLocked(1)
 		}
 		c.flushLocked()
-		if c.isRestDue {
-			c.setRest(len(c.ready) > 0)
+		if c.isRestDue && len(c.ready) > 0 {
+			c.wire.SetRest()
+		} else if c.isRestDue {
+			_ = c.wire.Socket.SetReadDeadline(time.Time{}) // if the socket is closed, the read says so
 		}
 		c.mu.Unlock()
 		n, err := c.wire.Read(p)

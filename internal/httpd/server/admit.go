@@ -32,14 +32,9 @@ type pendingConn struct {
 }
 
 // accept empties the kernel's queue as fast as it can, unless the port is full: that queue is short, and drops honest clients with the rest.
-func (s *Server) accept(newcomers chan<- pendingConn, waiting *queue) error {
+func (s *Server) accept(newcomers *line) error {
 	for {
-		for len(newcomers) > max(s.limiter.FreeSlots(), 0) {
-			time.Sleep(floodPause)
-		}
-		for s.rounds.hasNoRoom(len(newcomers)) {
-			time.Sleep(fullPause)
-		}
+		s.awaitRoom(newcomers)
 		tcp, fence, err := s.listener.accept()
 		if errors.Is(err, net.ErrClosed) {
 			return err
@@ -49,16 +44,27 @@ func (s *Server) accept(newcomers chan<- pendingConn, waiting *queue) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		n := pendingConn{tcp: tcp, accepted: time.Now(), fence: fence}
-		if !waiting.letPass(&n) {
-			newcomers <- n
+		newcomers.join(pendingConn{tcp: tcp, accepted: time.Now(), fence: fence})
+	}
+}
+
+// awaitRoom returns when the line may take one more.
+func (s *Server) awaitRoom(newcomers *line) {
+	for {
+		_, slotless := newcomers.length()
+		switch {
+		case slotless > max(s.limiter.FreeSlots(), 0) || slotless >= mostQueued:
+			time.Sleep(floodPause)
+		case s.rounds.hasNoRoom(slotless):
+			time.Sleep(fullPause)
+		default:
+			return
 		}
 	}
 }
 
 // admit begins newcomers no faster than the box can serve them. Begun all at once, they would evict each other unread.
 func (s *Server) admit(waiting *queue, begin func(pendingConn)) {
-	defer waiting.close()
 	batch := leastBatch
 	begun := 0
 	for {

@@ -9,7 +9,14 @@ import (
 
 // maxUnsentBytes is how much the kernel queues for a client beyond what is in flight. Left alone it takes
 // 4 MB for each that doesn't read, and a slow reader's progress would show only once in megabytes.
-const maxUnsentBytes = 256 << 10
+// An HTTP/2 answer can't pass what is queued there, and on a link of 5 Mbit/s each 64 KB of that is 100 ms.
+const maxUnsentBytes = 16 << 10
+
+// leastTimeoutMicros replaces the kernel's 200 ms, which a lost packet waits if it is the only one in flight.
+const leastTimeoutMicros = 50_000
+
+// tcpRTOMinUS is TCP_RTO_MIN_US, from Linux 6.15.
+const tcpRTOMinUS = 45
 
 // quietSeconds pass before the kernel asks whether a client is still there. Go's 15 would keep waking every idle phone's radio.
 const quietSeconds = 120
@@ -22,6 +29,7 @@ func listenConfig() net.ListenConfig {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, quietSeconds)
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, quietSeconds/8)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, tcpRTOMinUS, leastTimeoutMicros)
 		})
 	}}
 }

@@ -27,11 +27,11 @@ func TestWritesThatAreLateAtThePortAreTurnedAwayOnlyInAFloodThatIsFailing(t *tes
 				t.Fatal(err)
 			}
 			defer listener.Close()
-			newcomers := make(chan pendingConn, c.writes)
-			var last net.Conn
+			waiting := newQueue(connlimit.New(connlimit.Limits{Connections: 1000, Bytes: 1 << 30}), nil)
+			clients := map[*net.TCPConn]net.Conn{}
 			for range c.writes {
-				last = dial(t, listener.Addr().String())
-				io.WriteString(last, "xPUT /live/1 HTTP/1.1\r\nContent-Length: 1\r\n\r\n1")
+				client := dial(t, listener.Addr().String())
+				io.WriteString(client, "xPUT /live/1 HTTP/1.1\r\nContent-Length: 1\r\n\r\n1")
 				tcp, err := listener.AcceptTCP()
 				if err != nil {
 					t.Fatal(err)
@@ -39,29 +39,30 @@ func TestWritesThatAreLateAtThePortAreTurnedAwayOnlyInAFloodThatIsFailing(t *tes
 				defer tcp.Close()
 				tcp.Read(make([]byte, 1)) // so the request has come
 				if c.haveLeft {
-					last.(*net.TCPConn).CloseWrite()
+					client.(*net.TCPConn).CloseWrite()
 				}
-				newcomers <- pendingConn{tcp: tcp, accepted: time.Now().Add(-headerTimeout)}
+				clients[tcp] = client
+				waiting.line.join(pendingConn{tcp: tcp, accepted: time.Now().Add(-headerTimeout)})
 			}
-			close(newcomers)
+			waiting.line.close()
 
 			r := &rounds{Server: &Server{timeouts: exchange.Timeouts{Header: headerTimeout}}}
 			if c.isRefusing {
 				r.refusedAt = time.Now()
 			}
-			waiting := newQueue(connlimit.New(connlimit.Limits{Connections: 1000, Bytes: 1 << 30}), newcomers, new(lobby), new(lobby))
 			waiting.isFloodWrite = r.isFloodWrite
 			begun := 0
-			for _, open := waiting.next(); open; _, open = waiting.next() {
+			for n, open := waiting.next(); open; n, open = waiting.next() {
+				delete(clients, n.tcp)
 				begun++
 			}
 			if (begun < c.writes) != c.wantRefused {
 				t.Fatalf("%d of %d were begun", begun, c.writes)
 			}
-			if c.wantRefused {
-				answer, _ := io.ReadAll(last)
+			for _, client := range clients {
+				answer, _ := io.ReadAll(client)
 				if !strings.HasPrefix(string(answer), "HTTP/1.1 503") {
-					t.Errorf("the last was told %q", answer)
+					t.Errorf("one that was not begun was told %q", answer)
 				}
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
+	"harborline.example/tidewater/internal/sys/poll"
 	"harborline.example/tidewater/internal/sys/socket"
 )
 
@@ -21,11 +22,10 @@ const (
 // Requests that say they can wait have a line of their own, and the two lines take turns. It is those requests that come in
 // thousands, since a box holds them. Sorting one costs a tenth of beginning it, so a rider who can't wait is not kept behind them.
 type queue struct {
-	limiter   *connlimit.Limiter
-	newcomers <-chan pendingConn
-	silent    *lobby
-	shortcut  *shortcut
-	patient   chan pendingConn
+	limiter *connlimit.Limiter
+	line    *line
+	poller  *poll.Poller
+	patient chan pendingConn
 	// isFloodWrite may be nil.
 	isFloodWrite func(pendingConn, []byte) bool
 	// isOverdue and noteLeft may be nil.
@@ -36,49 +36,26 @@ type queue struct {
 	peeked       [peekBytes]byte
 }
 
-func newQueue(limiter *connlimit.Limiter, newcomers <-chan pendingConn, silent, passing *lobby) *queue {
-	return &queue{limiter: limiter, newcomers: newcomers, silent: silent, shortcut: newShortcut(passing), patient: make(chan pendingConn, cap(newcomers))}
+func newQueue(limiter *connlimit.Limiter, poller *poll.Poller) *queue {
+	return &queue{limiter: limiter, line: newLine(), poller: poller, patient: make(chan pendingConn, min(limiter.FreeSlots(), mostQueued))}
 }
 
 // next gives a connection that has a slot and something to read, or false once the port is closed.
 func (q *queue) next() (pendingConn, bool) {
-	q.shortcut.countTurn()
 	for {
-		allSorted := len(q.newcomers)+len(q.silent.spoke)+len(q.shortcut.lobby.spoke) == 0
-		if len(q.patient) > 0 && (q.patientsTurn || allSorted) {
+		if len(q.patient) > 0 && (q.patientsTurn || q.line.isEmpty()) {
 			q.patientsTurn = false
 			return <-q.patient, true
 		}
-		n, open := q.arrival()
-		if !open {
+		n, found := q.line.take()
+		if !found {
 			return n, false
 		}
+		q.giveSlot(&n)
 		if !q.setAside(n) {
 			q.patientsTurn = true
 			return n, true
 		}
-	}
-}
-
-// arrival waits for a connection that is new, or has just spoken.
-func (q *queue) arrival() (n pendingConn, open bool) {
-	passing := q.shortcut.lobby.spoke
-	if len(passing) > 0 {
-		return <-passing, true
-	}
-	if len(q.silent.spoke) > 0 { // those have been through the queue already
-		return <-q.silent.spoke, true
-	}
-	select {
-	case n = <-passing:
-		return n, true
-	case n = <-q.silent.spoke:
-		return n, true
-	case n, open = <-q.newcomers:
-		if open {
-			q.giveSlot(&n)
-		}
-		return n, open
 	}
 }
 
@@ -93,7 +70,7 @@ func (q *queue) giveSlot(n *pendingConn) {
 func (q *queue) setAside(n pendingConn) bool {
 	first, isSilent := peek(n.tcp, q.peeked[:])
 	if isSilent {
-		return q.silent.keep(n)
+		return q.keepInLobby(n)
 	}
 	if time.Since(n.accepted) > staleTime && needsItsClient(first) && hasHungUp(n.tcp) {
 		n.slot.Close()
@@ -116,13 +93,6 @@ func (q *queue) setAside(n pendingConn) bool {
 	n.slot.WaitsForBox(true)
 	q.patient <- n
 	return true
-}
-
-// close ends the connections that were never begun.
-func (q *queue) close() {
-	for len(q.patient) > 0 {
-		(<-q.patient).slot.Close()
-	}
 }
 
 // saysItCanWait looks for the usual spellings, and parses nothing. A mistake changes only the order.

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/h2"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/httpd/wire"
+	"harborline.example/tidewater/internal/sys/poll"
 	"harborline.example/tidewater/internal/sys/stack"
 )
 
@@ -114,16 +115,11 @@ func (s *Server) Close() { s.listener.Close() }
 // Serve answers with h, which may also be an exchange.Reader, until ctx ends. Then it takes no more connections, and sends its
 // clients away. Requests in progress may go on for drainTimeout, as long as they move or wait for the box.
 func (s *Server) Serve(ctx context.Context, h http.Handler) error {
-	silent, err := newLobby()
+	poller, err := poll.New()
 	if err != nil {
 		return err
 	}
-	defer silent.close()
-	passing, err := newLobby()
-	if err != nil {
-		return err
-	}
-	defer passing.close()
+	defer poller.Close()
 	s.rounds, err = newRounds(s)
 	if err != nil {
 		return err
@@ -134,23 +130,27 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	port := exchange.NewPort(serving, exchange.Config{Handler: h, Fences: s.fences, Record: s.Record, Timeouts: s.timeouts, Log: s.log})
 	defer s.stacks.Close()
 	multiplexer := h2.NewServer(port, &s.stacks)
-	newcomers := make(chan pendingConn, min(s.limiter.FreeSlots(), mostQueued))
-	waiting := newQueue(s.limiter, newcomers, silent, passing)
+	parking := wire.NewParking(poller, &s.stacks)
+	waiting := newQueue(s.limiter, poller)
 	waiting.isFloodWrite = s.rounds.isFloodWrite
 	waiting.isOverdue = s.isOverdue
 	waiting.noteLeft = s.rounds.noteLeft
 	var admitting sync.WaitGroup
 	admitting.Go(func() {
-		s.admit(waiting, func(n pendingConn) { s.begin(n, port, multiplexer) })
+		s.admit(waiting, func(n pendingConn) { s.begin(n, port, multiplexer, parking) })
 	})
 	context.AfterFunc(serving, s.listener.closeSoon)
-	err = s.accept(newcomers, waiting)
+	err = s.accept(waiting.line)
 	stop()
 	deadline := time.Now().Add(drainTimeout)
-	for len(newcomers)+s.limiter.SendAway(hasUnread) > 0 && time.Now().Before(deadline) {
+	for time.Now().Before(deadline) {
+		isLineEmpty := waiting.line.isEmpty() // first, since one who leaves it then has a slot
+		if s.limiter.SendAway(hasUnread) == 0 && isLineEmpty {
+			break
+		}
 		time.Sleep(drainPoll)
 	}
-	close(newcomers)
+	waiting.line.close()
 	admitting.Wait()
 	s.limiter.CloseAll()
 	if ctx.Err() != nil {
@@ -160,12 +160,13 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 }
 
 // begin gives a connection to the adapter for its protocol.
-func (s *Server) begin(n pendingConn, port *exchange.Port, multiplexer *h2.Server) {
-	conn, err := wire.New(n.tcp, n.slot, s.timeouts.Stall)
+func (s *Server) begin(n pendingConn, port *exchange.Port, multiplexer *h2.Server, parking *wire.Parking) {
+	conn, err := wire.New(n.tcp, n.slot, s.timeouts.Stall, parking)
 	if err != nil {
 		n.slot.Close()
 		return
 	}
+	conn.Socket.SuitRadioLink()
 	_ = n.tcp.SetReadDeadline(time.Now().Add(s.timeouts.Header)) // if the socket is closed, the first read says so
 	if s.secure == nil {
 		h1.Serve(port, conn)

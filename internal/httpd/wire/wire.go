@@ -35,6 +35,7 @@ type Conn struct {
 
 	input
 	output
+	place
 
 	describe sync.Once
 	state    *tls.ConnectionState
@@ -42,13 +43,13 @@ type Conn struct {
 }
 
 // New wraps a connection whose client has stallTimeout to take each send.
-func New(tcp *net.TCPConn, slot *connlimit.Slot, stallTimeout time.Duration) (*Conn, error) {
+func New(tcp *net.TCPConn, slot *connlimit.Slot, stallTimeout time.Duration, parking *Parking) (*Conn, error) {
 	s, err := socket.New(tcp)
 	if err != nil {
 		return nil, err
 	}
 	slot.Watch(s.Delivered)
-	return &Conn{Socket: s, Slot: slot, stallTimeout: stallTimeout}, nil
+	return &Conn{Socket: s, Slot: slot, stallTimeout: stallTimeout, place: place{parking: parking}}, nil
 }
 
 // Handshake begins TLS. It explains a failure to a client that spoke plain HTTP.

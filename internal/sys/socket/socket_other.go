@@ -31,6 +31,8 @@ func (calls) HungUp() bool { return false }
 
 func (calls) AskForBBR() Settings { return Settings{} }
 
+func (calls) SuitRadioLink() {}
+
 func (calls) LimitUnsent(int) {}
 
 func (calls) BreakAfter(time.Duration) {}

@@ -33,6 +33,19 @@ func (c *calls) AskForBBR() Settings {
 	return c.settings
 }
 
+// SuitRadioLink asks for BBR, which does not take a radio's random losses for congestion. A client whose handshake was
+// quicker than any radio's, such as a proxy, is spared the timers by which BBR paces.
+func (c *calls) SuitRadioLink() {
+	const leastRadioTrip = 500 * time.Microsecond
+	trip := c.RoundTrip()
+	if trip > 0 && trip < leastRadioTrip {
+		return
+	}
+	_ = c.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, BBR) // the connection works without it
+	})
+}
+
 // KeepWritesApart says whether the writes from now on end their packets, so that the kernel adds no later one to them.
 func (c *calls) KeepWritesApart(apart bool) { c.apart.Store(apart) }
 
