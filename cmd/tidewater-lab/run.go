@@ -29,7 +29,7 @@ func newRunCommand() *cobra.Command {
 	var caches peers.Options
 	var quiet bool
 	var natShare float64
-	var linkKind, tcp, riders string
+	var linkKind, tcp, riders, radio string
 	command := &cobra.Command{
 		Use:   "run WORKLOAD_DIR --system tidewater|nginx|varnish --out DIR",
 		Short: "Play a workload on real processes, and check every answer",
@@ -50,6 +50,12 @@ func newRunCommand() *cobra.Command {
 				return fmt.Errorf("--riders must be h1 or h2, not %q", riders)
 			} else if o.Riders == history.H2 && o.Plan != "" {
 				return errors.New("--riders h2 can't span machines, since a rider's cookies would have to follow it")
+			}
+			o.Radio, err = packets.ParseRadio(radio)
+			if err != nil {
+				return err
+			} else if radio != "" && (o.Riders != history.H2 || linkKind != "packets") {
+				return errors.New("--radio needs --riders h2 and --links packets")
 			}
 			o.Packets, err = chooseLinks(linkKind, tcp, command.Flags().Changed("tcp"), o.Plan != "")
 			if err != nil {
@@ -99,6 +105,9 @@ func newRunCommand() *cobra.Command {
 	// h2 shows what phones would see. Off, since it takes a file for each rider and more of the lab's CPU. Turn it on for any figure
 	// that is to be published. What it showed is in journal/h2-riders.md.
 	flags.StringVar(&riders, "riders", string(history.H1), "h1: clients share warm, plain connections; h2: each has its own, by TLS 1.3 and HTTP/2, and keeps cookies")
+	// Shows what a rider really waits for. Off, since it adds far more to every system's waits than the network does, and the lab
+	// must then carry every byte that is served. Turn it on to compare riders' sockets: journal/last-hop.md.
+	flags.StringVar(&radio, "radio", "", "with --riders h2 and --links packets: each reader's link to its box, such as 60ms/1%")
 	flags.StringVar(&tcp, "tcp", string(packets.Tuned), "with --links packets: stock (cubic, with slow start after idle) or tuned (BBR, without)")
 	flags.Float64Var(&natShare, "nat", 0, "with --links packets: the share of the sites, from 0 to 1, to put behind NAT; one with a trusted box never is")
 	flags.DurationVar(&o.IdleAfter, "idle-after", 0, "the boxes' --idle-after (default: their own, divided by the workload's compression.txt)")

@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/lab/bench/catalogue"
 	"harborline.example/tidewater/lab/bench/content"
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/system"
 )
 
@@ -45,6 +46,8 @@ type Config struct {
 	Patience  Patience
 	// Certificate, unless nil, is the boxes', and makes the clients history.H2 riders.
 	Certificate *system.Certificate
+	// ReadersLink, unless nil, is how those connect in order to read.
+	ReadersLink packets.Dialer
 	// Connections, unless zero, is how many may be open at once. The default is what the limit on open files allows.
 	Connections int
 }
@@ -67,6 +70,9 @@ type Clients struct {
 
 // New makes the clients, with no connections yet.
 func New(config Config) *Clients {
+	if config.ReadersLink == nil {
+		config.ReadersLink = dialByWire
+	}
 	c := &Clients{Config: config, pinned: config.System.Pinned(), routes: map[string][]*pool{}, probing: map[string]*pool{}}
 	c.buffers.New = func() any { return new([bufferBytes]byte) }
 	// A client may fail over to another machine, but never leaves its site.
@@ -172,7 +178,7 @@ func (c *Clients) put(ctx context.Context, r *rider, row history.Row, publish co
 		row.Tries++
 		var own *http.Client
 		if r != nil {
-			own = &http.Client{Transport: way{crowd: c.crowd, rider: r, box: p.box, addr: p.addr}}
+			own = &http.Client{Transport: way{crowd: c.crowd, rider: r, box: p.box, addr: p.addr, link: dialByWire}}
 		}
 		version, err = c.System.Publish(ctx, own, p.box, publish)
 		if !errors.Is(err, syscall.ECONNREFUSED) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/lab/bench/history"
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/system"
 )
 
@@ -69,7 +70,7 @@ func (c *crowd) arrive(client int64, box string) *rider {
 }
 
 // take finds or begins a rider's line to a box, and says whether its handshake was already over. The caller must give it back.
-func (c *crowd) take(r *rider, box, addr string) (l *line, wasOpen bool, err error) {
+func (c *crowd) take(r *rider, box, addr string, dial packets.Dialer) (l *line, wasOpen bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.IndexFunc(r.lines, func(l *line) bool { return l.box == box }); i >= 0 {
@@ -99,7 +100,7 @@ func (c *crowd) take(r *rider, box, addr string) (l *line, wasOpen bool, err err
 	r.lines = append(r.lines, l)
 	go func() {
 		defer close(l.dialled)
-		l.conn, l.err = c.dial(ctx, r, addr)
+		l.conn, l.err = c.dial(ctx, r, addr, dial)
 		if l.err == nil {
 			context.AfterFunc(ctx, func() { l.conn.Close() })
 		}
@@ -168,16 +169,26 @@ func (c *crowd) closeIdle() {
 	}
 }
 
+func dialByWire(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
+}
+
 // dial takes nothing but HTTP/2, so that no system can be measured on another protocol by mistake.
-func (c *crowd) dial(ctx context.Context, r *rider, addr string) (*http.ClientConn, error) {
+func (c *crowd) dial(ctx context.Context, r *rider, addr string, dial packets.Dialer) (*http.ClientConn, error) {
 	config := c.certificate.Client()
 	config.NextProtos = []string{"h2"}
 	config.ClientSessionCache = r
-	conn, err := (&tls.Dialer{NetDialer: &net.Dialer{KeepAlive: -1}, Config: config}).DialContext(ctx, "tcp", addr)
+	tcp, err := dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	agreed := conn.(*tls.Conn).ConnectionState()
+	conn := tls.Client(tcp, config)
+	err = conn.HandshakeContext(ctx)
+	if err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	agreed := conn.ConnectionState()
 	if agreed.NegotiatedProtocol != "h2" {
 		conn.Close()
 		return nil, fmt.Errorf("%s does not speak HTTP/2", addr)

@@ -27,7 +27,7 @@ func (t *try) ask() (answer *http.Response, release func(whole bool), err error)
 		return nil, nil, err
 	}
 	t.eachHeader(request.Header.Set)
-	answer, err = way{crowd: t.crowd, rider: t.rider, box: t.pool.box, addr: t.pool.addr}.RoundTrip(request)
+	answer, err = way{crowd: t.crowd, rider: t.rider, box: t.pool.box, addr: t.pool.addr, link: t.ReadersLink}.RoundTrip(request)
 	if errors.Is(err, errNoConnection) {
 		t.starving()
 	}

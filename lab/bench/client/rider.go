@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"harborline.example/tidewater/lab/bench/packets"
 	"harborline.example/tidewater/lab/bench/system"
 )
 
@@ -37,6 +38,8 @@ type way struct {
 	*crowd
 	rider     *rider
 	box, addr string
+	// link opens the connection, if the rider has none.
+	link packets.Dialer
 }
 
 // RoundTrip repeats a read, once, if a connection that was already open turns out to have been closed, as browsers do.
@@ -53,7 +56,7 @@ func (w way) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (w way) send(request *http.Request) (answer *http.Response, again bool, err error) {
-	l, wasOpen, err := w.take(w.rider, w.box, w.addr)
+	l, wasOpen, err := w.take(w.rider, w.box, w.addr, w.link)
 	if err != nil {
 		return nil, false, err
 	}

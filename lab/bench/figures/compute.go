@@ -19,6 +19,7 @@ type tally struct {
 	waits                           map[cell]*samples
 	cohorts                         map[cohort]*cohortTally
 	finish, publish, visible, calls samples
+	screens                         samples
 	// sums has the figures that simply add up.
 	sums Figures
 }
@@ -37,6 +38,8 @@ type computer struct {
 	late  samples
 	steps []*samples
 	parts []*computer
+	// screens has each client's latest, while a part takes in its reads.
+	screens map[int64]screen
 }
 
 // Compute works out the figures of one run from the records of the machines that took part.
@@ -80,7 +83,8 @@ func newComputer(records []history.Record) (*computer, error) {
 
 // partOf takes in one machine's reads.
 func (c *computer) partOf(r history.Record) (*computer, error) {
-	part := &computer{phases: map[string]*tally{}, acks: c.acks}
+	part := &computer{phases: map[string]*tally{}, acks: c.acks, screens: map[int64]screen{}}
+	defer part.closeScreens()
 	return part, history.Each(part.addGet, r.Details)
 }
 
@@ -125,6 +129,7 @@ func (c *computer) absorb(part *computer) {
 			t.cohorts[key] = reads.joinedTo(t.cohorts[key])
 		}
 		t.finish.addAll(&more.finish)
+		t.screens.addAll(&more.screens)
 		t.calls.addAll(&more.calls)
 		for key, s := range more.waits {
 			if t.waits[key] == nil {
@@ -168,6 +173,7 @@ func (c *computer) addGet(row history.Row) {
 	if row.Outcome == history.Unscored {
 		return
 	}
+	c.addToScreen(row)
 	ok := row.Outcome == history.OK
 	key := cell{
 		site:    workload.SiteOf(row.Box),
@@ -256,6 +262,7 @@ func (c *computer) report(records []history.Record) *Report {
 	r.LastMinute = c.lastMinute(len(r.Steps))
 	r.Stages = stagesOf(records)
 	r.Riders = cmp.Or(records[0].Riders, history.H1)
+	r.Radio = records[0].Radio
 	r.Connections = records[0].Connections
 	slowed := slowedSites(records)
 	var scored []*tally
@@ -294,7 +301,7 @@ func (c *computer) report(records []history.Record) *Report {
 
 func summarise(slowedSites map[string]bool, tallies ...*tally) Figures {
 	f := Figures{Sources: map[string]int{}}
-	var all, live, finish, publish, visible, calls union
+	var all, live, finish, publish, visible, calls, screens union
 	sites := map[string]union{}
 	groups := map[Group]union{}
 	for _, t := range tallies {
@@ -309,6 +316,7 @@ func summarise(slowedSites map[string]bool, tallies ...*tally) Figures {
 		finish = append(finish, &t.finish)
 		publish = append(publish, &t.publish)
 		visible = append(visible, &t.visible)
+		screens = append(screens, &t.screens)
 		calls = append(calls, &t.calls)
 		f.AnonMB = max(f.AnonMB, t.sums.AnonMB)
 		for key, s := range t.waits {
@@ -329,6 +337,8 @@ func summarise(slowedSites map[string]bool, tallies ...*tally) Figures {
 	f.Reads, f.Failed = all.counts()
 	f.Wait = all.waits()
 	f.LiveWait = live.waits()
+	f.Screens, _ = screens.counts()
+	f.ScreenWait = screens.waits()
 	f.Finish = finish.waits()
 	f.Publish = publish.times()
 	f.Visible = visible.times()

@@ -19,6 +19,8 @@ type Report struct {
 	// Riders is the clients' protocol. Connections is there only if they had their own.
 	Riders      history.Riders      `json:"riders"`
 	Connections history.Connections `json:"connections,omitzero"`
+	// Radio is the readers' link, if they had one.
+	Radio string `json:"radio,omitempty"`
 	// Notes are worth knowing, but broke no promise.
 	Notes []string `json:"notes"`
 	// Total leaves out the warmup, except for IntersiteBytes.
@@ -61,6 +63,9 @@ type Figures struct {
 	Wait     Waits `json:"wait_ms"`
 	LiveWait Waits `json:"live_wait_ms"`
 	Finish   Waits `json:"finish_ms"`
+	// A screen is one client's reads that were due together, and its wait is the longest of theirs.
+	Screens    int   `json:"screens"`
+	ScreenWait Waits `json:"screen_wait_ms"`
 	// HealthyWait is LiveWait without the sites in which the workload ever slows a box.
 	HealthyWait Waits `json:"healthy_wait_ms"`
 	// WorstSiteP99 is the highest p99 wait of one site's live reads, which was at WorstSite.

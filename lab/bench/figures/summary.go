@@ -37,6 +37,10 @@ func (r *Report) Summarise(out io.Writer) {
 		fmt.Fprintf(out, "Trusted holders: %.1f of the MB between sites, by their own count\n", kept/1e6)
 	}
 	r.summariseAhead(out)
+	fmt.Fprintf(out, "Screens: %d; whole in %s (p50), %s (p99)\n", t.Screens, show(t.ScreenWait.P50), show(t.ScreenWait.P99))
+	if r.Radio != "" {
+		fmt.Fprintf(out, "Each reader had a radio link of %s\n", r.Radio)
+	}
 	if t.Calls > 0 {
 		fmt.Fprintf(out, "Calls: %d, %d failed; answered in %s (p50), %s (p99)\n", t.Calls, t.CallsFailed, show(t.Call.P50), show(t.Call.P99))
 	}

@@ -87,6 +87,7 @@ const timelineFile = "timeline.json"
 type Timeline struct {
 	System      string      `json:"system"`
 	Riders      Riders      `json:"riders,omitempty"`
+	Radio       string      `json:"radio,omitempty"`
 	Connections Connections `json:"connections,omitzero"`
 	// Workload is the folder that was played, and UplinkMbit each of its sites' caps.
 	Workload   string             `json:"workload"`

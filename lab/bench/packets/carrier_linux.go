@@ -27,8 +27,8 @@ type carrier struct {
 	*network
 	sender  int
 	taps    []unix.PollFd
-	sources []int                   // the host at each tap
-	routes  map[[2]int]*shape.Route // by source and destination, made when first used
+	sources []int                     // the host at each tap
+	routes  map[routeKey]*shape.Route // made when first used
 	shaper  *shape.Shaper
 	inbox   *inbox
 	outbox  outbox
@@ -39,6 +39,11 @@ type carrier struct {
 	late    links.Histogram
 	// dropped counts frames that were lost for want of room in the lab, and not on a link.
 	dropped int64
+}
+
+type routeKey struct {
+	from, to   int
+	ridersPort uint16
 }
 
 func (c *carrier) run() {
@@ -79,14 +84,7 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 	if !ok || c.areApart(from, to) {
 		return
 	}
-	route := c.routes[[2]int{from, to}]
-	if route == nil {
-		route = c.route(from, to)
-		c.routes[[2]int{from, to}] = route
-	}
-	cable := c.cableBetween(from, to)
-	route.ExtraDelay = cable.Delay
-	route.ExtraLoss = cable.Loss
+	route := c.routeOf(from, to, f)
 	f.Address(mac(carrierEnd), mac(hostEnd))
 	switch {
 	case c.shaper.HeldBytes() > mostHeldBytes:
@@ -98,6 +96,24 @@ func (c *carrier) accept(tap int, bytes []byte, sent time.Duration) {
 	default:
 		c.shaper.SendUncapped(route, f, sent)
 	}
+}
+
+func (c *carrier) routeOf(from, to int, f frame.Frame) *shape.Route {
+	key := routeKey{from: from, to: to, ridersPort: c.ridersPort(from, to, f)}
+	if c.isByRadio(from, to) {
+		if c.routes[key] == nil {
+			c.routes[key] = c.radioRoute(from, to)
+		}
+		return c.routes[key]
+	}
+	if c.routes[key] == nil {
+		c.routes[key] = c.route(from, to)
+	}
+	route := c.routes[key]
+	cable := c.cableBetween(from, to)
+	route.ExtraDelay = cable.Delay
+	route.ExtraLoss = cable.Loss
+	return route
 }
 
 func (c *carrier) deliver() {
@@ -128,7 +144,7 @@ func (c *carrier) account(batch []*shape.Transit, refused int64) {
 	c.dropped += refused
 	now := c.now()
 	for _, t := range batch {
-		if from, to := &c.hosts[t.Route.From], &c.hosts[t.Route.To]; from.site != to.site && !from.isRival {
+		if from, to := &c.hosts[t.Route.From], &c.hosts[t.Route.To]; from.site != to.site && !from.isRival && !c.isByRadio(t.Route.From, t.Route.To) {
 			c.out[from.site] += int64(t.Frame.WireBytes())
 			c.in[to.site] += int64(t.Frame.WireBytes())
 		}

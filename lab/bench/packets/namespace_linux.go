@@ -100,12 +100,12 @@ func within(ns netns.NsHandle, do func() error) error {
 }
 
 // plugIn lays a cable from the lab to host i, sets up both ends, and returns the lab's.
-func (s subnet) plugIn(i int, ns netns.NsHandle, tcp TCP) (device int, err error) {
+func (s subnet) plugIn(i, riders int, ns netns.NsHandle, tcp TCP) (device int, err error) {
 	cable, err := layCable(fmt.Sprintf("host%d.%d", s, i), "eth0", ns)
 	if err != nil {
 		return 0, err
 	}
-	return cable.Attrs().Index, errors.Join(within(ns, func() error { return s.setUpHost(i, tcp) }), adjoin(cable, s.host(i), hostEnd, s.addr(labNumber)))
+	return cable.Attrs().Index, errors.Join(within(ns, func() error { return s.setUpHost(i, riders, tcp) }), adjoin(cable, s.host(i), hostEnd, s.addr(labNumber)))
 }
 
 // layCable joins the calling thread's namespace to another, and raises the near end.
@@ -126,7 +126,7 @@ func layCable(name, farName string, ns netns.NsHandle) (netlink.Link, error) {
 	return raise(name)
 }
 
-func (s subnet) setUpHost(i int, tcp TCP) error {
+func (s subnet) setUpHost(i, riders int, tcp TCP) error {
 	if _, err := raise("lo"); err != nil {
 		return err
 	}
@@ -135,14 +135,17 @@ func (s subnet) setUpHost(i int, tcp TCP) error {
 		return err
 	}
 	restart := "0"
+	riderWindow := uint32(tunedRiderWindow)
 	if tcp == Stock {
 		restart = "1"
+		riderWindow = 0
 	}
 	return errors.Join(
 		assign(cable, s.host(i)),
 		adjoin(cable, s.addr(labNumber), labEnd, s.host(i)),
 		adjoin(cable, s.addr(gatewayNumber), carrierEnd, s.host(i)),
-		routeThrough(s.addr(gatewayNumber), everywhere(), s.host(i), tcp),
+		routeThrough(s.addr(gatewayNumber), everywhere(), s.host(i), tcp, 0),
+		routeThrough(s.addr(gatewayNumber), netip.PrefixFrom(s.host(riders), 32), s.host(i), tcp, riderWindow),
 		os.WriteFile("/proc/sys/net/ipv4/tcp_slow_start_after_idle", []byte(restart), 0))
 }
 
@@ -174,7 +177,7 @@ func everywhere() netip.Prefix { return netip.PrefixFrom(netip.IPv4Unspecified()
 // routeThrough sets a route to other hosts. The congestion control is the route's, since a namespace's default must be
 // on a list that belongs to the whole machine. A locked one refuses programs their own choice, as that list does on a
 // stock kernel. The request is put together here because netlink.Route can't express that lock.
-func routeThrough(gateway netip.Addr, to netip.Prefix, self netip.Addr, tcp TCP) error {
+func routeThrough(gateway netip.Addr, to netip.Prefix, self netip.Addr, tcp TCP, initialWindow uint32) error {
 	congestion := "bbr"
 	if tcp == Stock {
 		congestion = "cubic"
@@ -182,6 +185,9 @@ func routeThrough(gateway netip.Addr, to netip.Prefix, self netip.Addr, tcp TCP)
 	metrics := nl.NewRtAttr(unix.RTA_METRICS, nil)
 	metrics.AddRtAttr(unix.RTAX_MTU, nl.Uint32Attr(shape.MTU))
 	metrics.AddRtAttr(unix.RTAX_CC_ALGO, nl.ZeroTerminated(congestion))
+	if initialWindow != 0 {
+		metrics.AddRtAttr(unix.RTAX_INITCWND, nl.Uint32Attr(initialWindow))
+	}
 	if tcp == Stock {
 		metrics.AddRtAttr(unix.RTAX_LOCK, nl.Uint32Attr(1<<unix.RTAX_CC_ALGO))
 	}

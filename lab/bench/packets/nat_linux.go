@@ -81,6 +81,10 @@ func (r *router) boxAt(private netip.Addr) (host int, ok bool) {
 
 // ends finds the hosts whose programs exchange a frame that came down a host's cable. Neither is a router.
 func (n *network) ends(cable int, f frame.Frame) (from, to int, ok bool) {
+	to = n.subnet.index(f.To())
+	if n.isByRadio(cable, to) { // riders are on the boxes' side of any router
+		return cable, to, to >= 0 && to < len(n.hosts)
+	}
 	near := n.hosts[cable].router
 	if near != nil && near.host != cable { // a box reaches only its site-mates without the router
 		to, ok = near.boxAt(f.To())
@@ -94,7 +98,6 @@ func (n *network) ends(cable int, f frame.Frame) (from, to int, ok bool) {
 			return 0, 0, false
 		}
 	}
-	to = n.subnet.index(f.To())
 	if to < 0 || to >= len(n.hosts) {
 		return 0, 0, false
 	}
@@ -110,7 +113,7 @@ func (n *network) ends(cable int, f frame.Frame) (from, to int, ok bool) {
 
 // entrance is the cable by which one host's frames get to another.
 func (n *network) entrance(from, to int) int {
-	if r := n.hosts[to].router; r != nil && r != n.hosts[from].router {
+	if r := n.hosts[to].router; r != nil && r != n.hosts[from].router && from != n.riders {
 		return n.cables[r.host]
 	}
 	return n.cables[to]
@@ -150,8 +153,8 @@ func (s subnet) plugInBehindNAT(i int, box netns.NsHandle, tcp TCP) error {
 		return errors.Join(
 			assign(far, self),
 			adjoin(far, gateway, labEnd, self),
-			routeThrough(gateway, everywhere(), self, tcp),
-			routeThrough(s.addr(gatewayNumber), site, self, tcp))
+			routeThrough(gateway, everywhere(), self, tcp, 0),
+			routeThrough(s.addr(gatewayNumber), site, self, tcp, 0))
 	}))
 }
 

@@ -37,7 +37,8 @@ type network struct {
 
 	capped, closed atomic.Bool
 	badCables      atomic.Pointer[map[int]links.Cable] // by host
-	apart          atomic.Pointer[[]bool]              // by site: its side of the cut
+	radio          atomic.Pointer[Radio]
+	apart          atomic.Pointer[[]bool] // by site: its side of the cut
 
 	mu         sync.Mutex
 	stopRivals func() // nil unless they are running
@@ -70,9 +71,9 @@ func (n *network) start(tcp TCP) (err error) {
 	if err != nil {
 		return fmt.Errorf("this machine gives a namespace no say in its own network: %w", err)
 	}
-	for range min(1+(len(n.hosts)-1)/hostsPerCarrier, max(1, runtime.NumCPU()/coresPerCarrier)) {
+	for range min(1+(n.riders-1)/hostsPerCarrier, max(1, runtime.NumCPU()/coresPerCarrier)) {
 		c := &carrier{network: n, shaper: shape.New(rand.Uint64()), inbox: newInbox(), in: make([]int64, len(n.sites)), out: make([]int64, len(n.sites))}
-		c.routes = map[[2]int]*shape.Route{}
+		c.routes = map[routeKey]*shape.Route{}
 		c.sender, err = n.openSocket()
 		if err != nil {
 			return err
@@ -94,6 +95,7 @@ func (n *network) start(tcp TCP) (err error) {
 		}
 	}
 	n.Heal()
+	n.radio.Store(&Radio{})
 	for _, c := range n.carriers {
 		n.carrying.Go(c.run)
 	}
@@ -106,7 +108,7 @@ func (n *network) addHost(i int, tcp TCP, carriers []*carrier) error {
 		return fmt.Errorf("making a network namespace: %w", err)
 	}
 	n.namespaces = append(n.namespaces, ns)
-	cable, err := n.subnet.plugIn(i, ns, tcp)
+	cable, err := n.subnet.plugIn(i, n.riders, ns, tcp)
 	if err != nil {
 		return err
 	}
@@ -184,7 +186,7 @@ func (n *network) Heal() error { return n.Cut(nil) }
 
 func (n *network) areApart(a, b int) bool {
 	apart := *n.apart.Load()
-	return apart[n.hosts[a].site] != apart[n.hosts[b].site]
+	return !n.isByRadio(a, b) && apart[n.hosts[a].site] != apart[n.hosts[b].site]
 }
 
 // SetCapped also turns loss, jitter and the rivals on or off.

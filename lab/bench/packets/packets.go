@@ -41,6 +41,8 @@ type Network interface {
 	devnet.Hosts
 	// Within calls do on a thread inside a host. The sockets that it opens stay there.
 	Within(host string, do func() error) error
+	// ByRadio gives the way in which riders reach the hosts over radio links, which are all like the last that it was given.
+	ByRadio(Radio) Dialer
 }
 
 // Hosts is a devnet.Config's StartHosts. With no tcp it is nil, which leaves the boxes on the stream relay.

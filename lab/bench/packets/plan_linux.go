@@ -29,6 +29,8 @@ type plan struct {
 	oneWay  [][]time.Duration // by site and site
 	rivals  []rival
 	routers []*router
+	// riders is the last host.
+	riders int
 }
 
 type host struct {
@@ -93,6 +95,8 @@ func newPlan(t links.Topology, behindNAT []string) (*plan, error) {
 				host{name: r.client, site: i, uplink: uplinks[s.Name], isRival: true}, host{name: r.server, site: p.nearest(i), isRival: true})
 		}
 	}
+	p.riders = len(p.hosts)
+	p.hosts = append(p.hosts, host{name: ridersHost, isFast: true})
 	for i, h := range p.hosts {
 		if _, twice := p.byName[h.name]; twice {
 			return nil, fmt.Errorf("box %q is listed twice", h.name)

@@ -100,6 +100,9 @@ func ridersOf(runs []*run) string {
 		if r.Riders == history.H2 {
 			name = "HTTP/2 over TLS"
 		}
+		if r.Radio != "" {
+			name += ", on radio links of " + r.Radio
+		}
 		if !slices.Contains(names, name) {
 			names = append(names, name)
 		}

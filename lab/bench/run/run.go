@@ -45,6 +45,8 @@ type Options struct {
 	IdleAfter  time.Duration
 	// Riders is how the clients reach the boxes. Empty means history.H1.
 	Riders history.Riders
+	// Radio, unless zero, is each reader's link to its box. It needs history.H2 and Packets.
+	Radio packets.Radio
 	// Seed chooses what is corrupted.
 	Seed uint64
 	// Scratch is where the boxes' disks go, in a folder of their own. It defaults to Out.
@@ -213,7 +215,7 @@ func (s *session) record(ctx context.Context) (err error) {
 	s.auditor = audit.New(audit.Config{Sites: s.workload.Sites, Boxes: s.localBoxes(), Caches: s.system.Pinned(),
 		Catalogue: s.catalogue, Clock: s.clock, Saw: s.files.sightings.Write, Measured: s.files.uses.Write})
 	s.clients = client.New(client.Config{System: s.system, Catalogue: s.catalogue, Clock: s.clock, Patience: client.StandardPatience(),
-		Certificate: s.certificate})
+		Certificate: s.certificate, ReadersLink: s.readersLink()})
 	defer s.clients.Close()
 	s.describe()
 	s.say("%s is ready", s.System)
@@ -232,6 +234,14 @@ func (s *session) record(ctx context.Context) (err error) {
 	return s.timeline.Write(s.Out)
 }
 
+// readersLink is nil unless they have radio links.
+func (s *session) readersLink() packets.Dialer {
+	if s.Radio == (packets.Radio{}) {
+		return nil
+	}
+	return s.system.Links().(packets.Network).ByRadio(s.Radio)
+}
+
 // finished notes how long a stage took.
 func (s *session) finished(stage string) {
 	seconds := time.Since(s.stageBegan).Seconds()
@@ -245,7 +255,7 @@ func (s *session) finished(stage string) {
 func (s *session) describe() {
 	folder, _ := filepath.Abs(s.Workload) // it was just read
 	s.timeline = history.Timeline{System: s.System, Workload: folder, Caches: s.system.Pinned(), Seed: s.Seed, UplinkMbit: map[string]float64{},
-		Riders: s.Riders, Host: s.Host, Stages: s.timeline.Stages}
+		Riders: s.Riders, Radio: s.Radio.String(), Host: s.Host, Stages: s.timeline.Stages}
 	for _, site := range s.workload.Sites {
 		s.timeline.UplinkMbit[site.Name] = site.UplinkMbit
 	}
