@@ -6,7 +6,7 @@
 
 **Cause.** A handshake costs about 0.7 ms, and nothing tells a rider's from a stranger's until it is done. If more come at once than a box can do in 2 s, any order leaves the rest waiting longer.
 
-**Fix.** In part. A handshake that has been in line for 10 s is refused with an alert, so the wait has a bound.
+**Fix.** In part. A handshake that has been in line for 10 s is refused with an alert, so the wait has a bound. Riders who come after a burst now [pass it](../last-hop.md#the-attack-that-failed-now-and-then).
 
 **Open.** [Several changes](../front-door.md#a-burst-of-handshakes) were tried earlier. Refusing at 2 s would fail as many riders, and turn a venue's reconnecting crowd away where it now only waits.
 
