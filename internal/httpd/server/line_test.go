@@ -35,7 +35,8 @@ func TestAShortLineIsServedInOrder(t *testing.T) {
 }
 
 func TestEveryRiderWhoComesAfterABurstPassesIt(t *testing.T) {
-	const burst, riders = 4000, 30
+	const burst = 4000
+	const riders = 30
 	l := numbered{line: newLine()}
 	l.arrive(burst + riders) // they come before the box has begun anyone
 	passed := 0
@@ -56,7 +57,8 @@ func TestEveryRiderWhoComesAfterABurstPassesIt(t *testing.T) {
 }
 
 func TestALastingFloodPassesTheLineOnlyOnceInEightTurns(t *testing.T) {
-	const standing, turns = 1000, 800
+	const standing = 1000
+	const turns = 800
 	l := numbered{line: newLine()}
 	l.arrive(standing)
 	passed := 0

@@ -28,7 +28,8 @@ func connectionGoroutines() (count int) {
 }
 
 func TestIdleConnectionsHaveNoGoroutinesAndAreStillServedAndClosed(t *testing.T) {
-	const riders, patience = 150, time.Minute
+	const riders = 150
+	const patience = time.Minute
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
 	until := func(what string, isDone func() bool) {

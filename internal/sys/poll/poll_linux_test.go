@@ -29,7 +29,8 @@ func start(t *testing.T) *Poller {
 }
 
 func TestEachArmingIsAnsweredOnceWhetherByBytesOrByFire(t *testing.T) {
-	const sockets, rounds = 3 * batch, 20
+	const sockets = 3 * batch
+	const rounds = 20
 	p := start(t)
 	fired := make(chan int, 2*sockets)
 	var watches []*Watch
