@@ -73,6 +73,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
 - [expected-demand](expected-demand.md): leases in placement, in place of a fourth repair loop
 - [where-the-time-goes](where-the-time-goes.md): 4,000 boxes, machine by machine
+- [convoy](convoy.md): why a box that was short of CPU stayed stuck
 - [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box
 - [handing-over](handing-over.md), [its runs](handing-over-runs.md): a slow or stopping leader gives way, and a dead one is replaced at once
 - [stewards](stewards.md): trusted boxes with no seat do the work that grows with the network

@@ -19,7 +19,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +26,7 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/barge"
 )
 
 const (
@@ -53,7 +53,7 @@ type Catalog interface {
 type Queue struct {
 	catalog Catalog
 
-	mu          sync.Mutex
+	mu          barge.Mutex
 	open        map[object.Name][]*Turn
 	lastCommits *simplelru.LRU[object.Name, commit]
 }

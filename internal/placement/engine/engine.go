@@ -18,6 +18,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/placement/scent"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -98,7 +99,7 @@ type Engine struct {
 	log       decisionLog
 
 	// mu is taken by every read, so it is never held across the disk or the network.
-	mu       sync.Mutex
+	mu       barge.Mutex
 	table    *placement.Table
 	quiet    bool
 	stats    Stats

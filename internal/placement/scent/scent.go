@@ -10,12 +10,12 @@ package scent
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -57,7 +57,7 @@ type Scent struct {
 	wake      chan struct{}
 	directory directory
 
-	mu sync.Mutex
+	mu barge.Mutex
 	// outgoing is this box's news, and at a gateway its site-mates' too. account is this box's, if it has not been sent.
 	outgoing map[object.Piece]item
 	account  *placement.Account

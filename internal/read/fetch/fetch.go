@@ -8,7 +8,6 @@ package fetch
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/buffer"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
@@ -98,7 +98,7 @@ type Fetcher struct {
 	stop context.CancelFunc
 
 	// mu is held for one step of the machine, which never blocks.
-	mu       sync.Mutex
+	mu       barge.Mutex
 	machine  *machine.Machine
 	requests requests
 	alarm    sleep.Alarm

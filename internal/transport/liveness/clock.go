@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -29,7 +30,7 @@ const (
 
 // A Clock measures the time for which a box has been able to listen. Until it is Run it is the wall clock.
 type Clock struct {
-	mu     sync.Mutex
+	mu     barge.Mutex
 	due    time.Time // of the next look; zero unless running
 	stops  time.Time // when the clock stops, if that look has not come
 	lag    time.Duration

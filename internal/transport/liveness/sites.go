@@ -13,7 +13,7 @@ const favour = 16
 // Sites is what one box knows of whether other sites can be reached. It lets the box learn of a cut once, and not
 // box by box. It is only a guide to what is worth trying: it never shows that some box is out of reach.
 //
-// The zero value is ready. Its methods need the caller's lock, a shared one for Silent, Marked, CutOff, CutAt, Rumour and HeardWithin.
+// The zero value is ready. Its methods need the caller's lock.
 type Sites struct {
 	bySite map[roster.Site]*Site
 	// cutAt is when most other sites were found silent, or zero. Every site that has not been heard since is presumed silent too.

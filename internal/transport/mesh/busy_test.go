@@ -63,8 +63,8 @@ func TestALoneVerdictOnASiteMateMovesNoRoleUntilItIsUpheld(t *testing.T) {
 			subject := v.mates[1]
 			between := func(a, b *host) bool { return a == judge && b == subject || a == subject && b == judge }
 			isAccused := func() bool {
-				subject.mu.RLock()
-				defer subject.mu.RUnlock()
+				subject.mu.Lock()
+				defer subject.mu.Unlock()
 				return subject.links[judge.member.Box].current.theirs.accuses
 			}
 			v.lag(50*time.Millisecond, between)

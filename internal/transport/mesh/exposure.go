@@ -32,8 +32,8 @@ func (m *Mesh) noteArrival(site roster.Site) {
 
 // DialledFrom counts the other sites, up to two, whose boxes have dialled this one since a time.
 func (m *Mesh) DialledFrom(since time.Time) (sites int) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, a := range m.arrivals {
 		if a.at.After(since) {
 			sites++
@@ -105,8 +105,8 @@ func (m *Mesh) Hide(hidden bool, natRelays []roster.Box) {
 
 // Moved says that this box's address has changed. Its connections have probably died without a sign, so each is tested.
 func (m *Mesh) Moved() {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, l := range m.links {
 		if l.current != nil {
 			l.current.Ping()

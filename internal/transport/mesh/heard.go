@@ -54,8 +54,8 @@ func (m *Mesh) tellSitesHeard(_ context.Context, _ roster.Member, msg peer.Messa
 	if err != nil {
 		return nil, err
 	}
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	now := time.Now()
 	return wire.Encode(m.sites.HeardWithin(now.Add(-within), now)), nil
 }

@@ -240,8 +240,6 @@ func (l *link) unreachable() error {
 
 // adopt starts a connection whose handshake is done, and makes it current unless the one it crossed with wins.
 func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
-	m.turnstile.Lock()
-	defer m.turnstile.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	isOlderBuild := stream.ConnectionState().NegotiatedProtocol == formerProtocol
@@ -340,8 +338,6 @@ func (m *Mesh) detachLocked(c *connection) bool {
 }
 
 func (m *Mesh) ended(c *connection, why error) {
-	m.turnstile.Lock()
-	defer m.turnstile.Unlock()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	l := c.link

@@ -14,9 +14,9 @@ import (
 
 // hangUp breaks the host's connection to a box, as a thief would to be given a new one.
 func (h *host) hangUp(box roster.Box) {
-	h.mu.RLock()
+	h.mu.Lock()
 	c := h.links[box].current
-	h.mu.RUnlock()
+	h.mu.Unlock()
 	c.Close(context.Canceled)
 }
 

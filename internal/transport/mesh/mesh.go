@@ -24,6 +24,7 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/socket"
 	"harborline.example/tidewater/internal/sys/stack"
@@ -94,10 +95,8 @@ type Mesh struct {
 
 	// currents has each link's current connection, by box, so that a message on an open connection needs no lock. It changes under mu.
 	currents sync.Map
-	// turnstile is held by a connection that is beginning or ending while it waits for mu. So others wait behind one of those, however many there are.
-	turnstile sync.Mutex
 
-	mu    sync.RWMutex // also guards every link and connection
+	mu    barge.Mutex // also guards every link and connection
 	links map[roster.Box]*link
 	open  int // links that have a current connection
 	// crossings has those connections by site, for every site but this box's own, whose are in mates.

@@ -87,9 +87,9 @@ func (m *Mesh) answerIntroduction(ctx context.Context, from roster.Member, reque
 // summon uses only a connection that is open already.
 func (m *Mesh) summon(ctx context.Context, box roster.Box, s summons) summonsResult {
 	c := m.current(box)
-	m.mu.RLock()
+	m.mu.Lock()
 	usable := c != nil && !c.stalled()
-	m.mu.RUnlock()
+	m.mu.Unlock()
 	if !usable {
 		return absent
 	}

@@ -59,9 +59,9 @@ func (m *Mesh) Send(to roster.Box, msg peer.Message) {
 func (m *Mesh) forward(n notice) {
 	c := m.current(n.to)
 	if c == nil {
-		m.mu.RLock()
+		m.mu.Lock()
 		c = m.nextHopLocked(n)
-		m.mu.RUnlock()
+		m.mu.Unlock()
 	}
 	if c != nil && c.send(n) {
 		return
@@ -161,9 +161,9 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		m.forward(notice{Message: msg, from: from.Box, to: to.Box})
 		return true
 	}
-	m.mu.RLock()
+	m.mu.Lock()
 	m.sites.Rumour(from.Site, time.Now()) // but the box is not heard: any relay could have put that name on the notice
-	m.mu.RUnlock()
+	m.mu.Unlock()
 	return m.takeInline(from, msg)
 }
 

@@ -36,8 +36,8 @@ type siteSample struct {
 
 // Link implements peer.Network.
 func (m *Mesh) Link(box roster.Box) peer.Link {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if box == m.cfg.Self.Box {
 		return peer.Link{Warm: true, Heard: time.Now(), Slow: m.isAsideLocked(), Aside: m.isAsideLocked()}
 	}
@@ -75,8 +75,8 @@ func (m *Mesh) Arriving(box roster.Box) (last time.Time) {
 
 // connectionsTo includes those that are being retired.
 func (m *Mesh) connectionsTo(box roster.Box) []*connection {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if l := m.links[box]; l != nil {
 		return slices.Clone(l.connections)
 	}
@@ -113,14 +113,12 @@ func (m *Mesh) isOther(site roster.Site) bool { return site != "" && site != m.c
 
 // Probe implements peer.Network.
 func (m *Mesh) Probe(box roster.Box) {
-	m.mu.RLock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	l := m.links[box]
-	m.mu.RUnlock()
 	if box == m.cfg.Self.Box || l != nil && !l.alive.SilentSince().IsZero() {
 		return
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	l = m.linkLocked(box)
 	m.probeLocked(l)
 	m.doubtLocked(l)

@@ -44,8 +44,8 @@ func (r round) cost() budget.Cost { return budget.Cost{Messages: float64(2 * (1 
 // nextRound prepares a round, unless the trial can't go on. first is the path to the box when its
 // trial began: in a site of two, a bad cable would in time pass for the distance.
 func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if l.current == nil || m.outvoted {
 		return round{}, false
 	}

@@ -63,8 +63,8 @@ func (m *Mesh) routes(box roster.Box) []route {
 }
 
 func (m *Mesh) routesByNATRelays(box roster.Box, natRelays []roster.Member) (routes []route) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	var last []route
 	allLost := true
 	for _, natRelay := range natRelays {

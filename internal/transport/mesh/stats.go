@@ -69,8 +69,8 @@ func (m *Mesh) Stats() Stats {
 			stats.Sent = append(stats.Sent, Sent{Kind: peer.Kind(kind), Remote: true, Messages: n, Bytes: remote.bytes.Load()})
 		}
 	}
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	stats.Wards = m.hosting.wards
 	stats.Splices = m.hosting.splices
 	stats.SplicedBytes = m.traffic.splicedBytes.Load()

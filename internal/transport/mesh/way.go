@@ -24,15 +24,9 @@ const (
 
 // way returns the connection that takes a relayable request nearer to a box. It waits for a dial if this box must open one.
 func (m *Mesh) way(ctx context.Context, to roster.Box, from sender) (*connection, error) {
-	m.mu.RLock()
-	c := m.warmWayLocked(to, from)
-	m.mu.RUnlock()
-	if c != nil {
-		return c, nil
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c = m.warmWayLocked(to, from)
+	c := m.warmWayLocked(to, from)
 	if c != nil {
 		return c, nil
 	}
