@@ -16,12 +16,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/cli"
+	"harborline.example/tidewater/internal/sys/tune"
 )
 
 // defaultDevDir is where `dev` runs, and so where the other commands look for a network.
 const defaultDevDir = ".tidewater"
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "serve" {
+		tune.SlackenTimers()
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Once the first signal has begun an orderly stop, a second one ends the process at once.
 	context.AfterFunc(ctx, stop)

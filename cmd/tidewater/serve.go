@@ -14,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/box"
 	"harborline.example/tidewater/internal/cli"
 	placement "harborline.example/tidewater/internal/placement/rules"
+	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/mesh"
 )
@@ -62,7 +63,8 @@ the box has joined, so the same command always starts it again.`,
 			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
 			addSpareThread()
-			tune.SlackenTimers()
+			cfg.FollowLoad = true
+			blocking.HandOver()
 			go tune.HugeCode()
 			return box.Run(cmd.Context(), cfg)
 		},

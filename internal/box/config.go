@@ -56,6 +56,8 @@ type Config struct {
 	IdleAfter time.Duration
 	// PaceCollector lets the box tune Go's collector, which belongs to the whole process.
 	PaceCollector bool
+	// FollowLoad lets the box run the whole process on one thread while it is quiet.
+	FollowLoad bool
 
 	Log *slog.Logger
 }

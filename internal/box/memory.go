@@ -38,6 +38,9 @@ func reserveHeap() tune.Heap { return tune.ReserveHeap(int(min(mostHugeBytes, me
 func (b *box) wireMemory() error {
 	b.delivery.Fetcher.Cache.LimitMemory((memory.Limit() - ownBytes) / cacheShare)
 	b.add("memory", b.trimMemory)
+	if b.cfg.FollowLoad {
+		b.add("threads", tune.FollowLoad)
+	}
 	if b.cfg.PaceCollector {
 		debug.SetMemoryLimit(memory.Limit() / 100 * runtimePercent)
 		b.add("collector", tune.PaceCollector)

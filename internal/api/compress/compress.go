@@ -8,7 +8,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/sys/tune"
 )
 
 const (
@@ -58,7 +58,7 @@ func Publisher(next api.Publisher, quotas Quotas) api.Publisher {
 		bodies:    newMemory(mostBytes),
 		room:      &room{left: quotas.RoomForVariants, taken: map[string]int64{}},
 		variants:  semaphore.NewWeighted(2 * mostVariantBytes),
-		cores:     semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		cores:     semaphore.NewWeighted(int64(max(tune.MostThreads()/2, 1))),
 	}
 }
 

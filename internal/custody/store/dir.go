@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
@@ -144,7 +145,7 @@ func (d *Dir) SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(blocking.Sync(f), f.Close())
 }
 
 // Create implements Disk.
@@ -162,8 +163,13 @@ func asFile(f *os.File, err error) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	return dirFile{f}, nil
 }
+
+// A dirFile lets other goroutines run while it is synced.
+type dirFile struct{ *os.File }
+
+func (f dirFile) Sync() error { return blocking.Sync(f.File) }
 
 func (d *Dir) open(path string, flags int) (*os.File, error) {
 	var fd int

@@ -2,9 +2,8 @@ package store
 
 import (
 	"io"
-	"os"
 
-	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/blocking"
 )
 
 // A Disk is the little that the store asks of a filesystem. Paths are "folder/file".
@@ -39,8 +38,8 @@ func SyncData(file File) error {
 	switch f := file.(type) {
 	case watchedFile:
 		return f.sync(SyncData)
-	case *os.File:
-		return durable.SyncData(f)
+	case dirFile:
+		return blocking.SyncData(f.File)
 	}
 	return file.Sync()
 }
@@ -59,7 +58,11 @@ func openAndRead(disk Disk, path string, p []byte, offset int64) error {
 		return err
 	}
 	defer f.Close()
-	if n, err := f.ReadAt(p, offset); n < len(p) {
+	readAt := f.ReadAt
+	if local, ok := f.(dirFile); ok { // the page cache has been tried
+		readAt = func(p []byte, offset int64) (int, error) { return blocking.ReadAt(local.File, p, offset) }
+	}
+	if n, err := readAt(p, offset); n < len(p) {
 		return err
 	}
 	return nil

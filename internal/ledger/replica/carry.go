@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 
 	"harborline.example/tidewater/internal/ledger/chain"
+	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
@@ -105,7 +106,7 @@ func (f *progressFile) syncAt(data []byte, offset int64) error {
 	if _, err := f.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return f.file.Sync()
+	return blocking.Sync(f.file)
 }
 
 // finishCarried gives the log a run that a crash left only in the progress file. A log that is

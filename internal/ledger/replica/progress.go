@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
@@ -127,7 +128,7 @@ func (f *progressFile) advance(origin uint64, position object.Version) error {
 	defer f.mu.Unlock()
 	err := f.writeRecordLocked(origin, position)
 	if err == nil && f.file != nil {
-		err = f.file.Sync()
+		err = blocking.Sync(f.file)
 	}
 	f.mayCarry = err == nil && f.file != nil
 	return err

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/guest"
 	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/tune"
 )
 
 const (
@@ -60,7 +61,7 @@ type Sandbox struct {
 func New(command []string, dir string) *Sandbox {
 	life, end := context.WithCancel(context.Background())
 	// A box that is held to a few threads, as by a container's quota, has no claim to the rest of the machine.
-	cores := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	cores := min(tune.MostThreads(), runtime.NumCPU())
 	return &Sandbox{
 		life:       life,
 		end:        end,

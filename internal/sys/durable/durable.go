@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"harborline.example/tidewater/internal/sys/blocking"
 )
 
 // SyncDir makes the names in a directory durable.
@@ -15,7 +17,7 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(blocking.Sync(d), d.Close())
 }
 
 // Rename durably puts a synced file in place of another.
@@ -38,7 +40,7 @@ func WriteFile(path string, data []byte) error {
 		return err
 	}
 	_, err = f.Write(data)
-	err = errors.Join(err, f.Sync(), f.Close())
+	err = errors.Join(err, blocking.Sync(f), f.Close())
 	if err == nil {
 		err = Rename(f.Name(), path)
 	}

@@ -2,7 +2,11 @@
 // Go's scheduler, which would wake its monitor thread: in a quiet box that costs more than reading a chunk.
 package pagecache
 
-import "os"
+import (
+	"os"
+
+	"harborline.example/tidewater/internal/sys/blocking"
+)
 
 // ReadAt fills p, as the file's own ReadAt would.
 func ReadAt(file *os.File, p []byte, offset int64) error {
@@ -13,6 +17,6 @@ func ReadAt(file *os.File, p []byte, offset int64) error {
 	if isWhole {
 		return nil
 	}
-	_, err := file.ReadAt(p, offset)
+	_, err := blocking.ReadAt(file, p, offset)
 	return err
 }

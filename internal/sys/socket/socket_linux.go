@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"harborline.example/tidewater/internal/sys/tune"
 )
 
 // calls reads and writes without telling the scheduler. That is safe, as the socket never
@@ -51,6 +53,7 @@ func (s *Conn) Read(p []byte) (int, error) {
 	s.into = p
 	err := s.raw.Read(s.onReadable)
 	s.into = nil
+	tune.NoteWork()
 	switch {
 	case err != nil:
 		return 0, err

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+
+	"harborline.example/tidewater/internal/sys/blocking"
 )
 
 // Beyond maxSmallPacks of under smallBytes, they are all put together.
@@ -96,14 +98,14 @@ func (f *Folder) syncLocked(places []place) error {
 		if at.pack.synced {
 			continue
 		}
-		if err := at.pack.file.Sync(); err != nil {
+		if err := blocking.Sync(at.pack.file); err != nil {
 			// The kernel reports a failed write once, and a second sync would pass without it.
 			f.dropLocked(func(_ Hash, other place) bool { return other.pack == at.pack })
 			return err
 		}
 		at.pack.synced = true
 	}
-	return f.dir.Sync()
+	return blocking.Sync(f.dir)
 }
 
 // Retain forgets every page that is not wanted, and deletes the packs that are left with none.
