@@ -166,7 +166,7 @@ func (f *File) Read(place Place) ([]byte, error) {
 func (f *File) Size() int64 { return f.size }
 
 // Sync makes the frames durable. A new file also needs durable.SyncDir.
-func (f *File) Sync() error { return blocking.Sync(f.file) }
+func (f *File) Sync() error { return blocking.SyncData(f.file) }
 
 // Close closes the file.
 func (f *File) Close() error { return f.file.Close() }

@@ -106,7 +106,7 @@ func (f *progressFile) syncAt(data []byte, offset int64) error {
 	if _, err := f.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	return blocking.Sync(f.file)
+	return blocking.SyncData(f.file)
 }
 
 // finishCarried gives the log a run that a crash left only in the progress file. A log that is

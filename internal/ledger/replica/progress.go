@@ -128,7 +128,7 @@ func (f *progressFile) advance(origin uint64, position object.Version) error {
 	defer f.mu.Unlock()
 	err := f.writeRecordLocked(origin, position)
 	if err == nil && f.file != nil {
-		err = blocking.Sync(f.file)
+		err = blocking.SyncData(f.file)
 	}
 	f.mayCarry = err == nil && f.file != nil
 	return err
