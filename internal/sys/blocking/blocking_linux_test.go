@@ -30,7 +30,12 @@ func TestAReadGivesWhatTheFilesOwnWould(t *testing.T) {
 		offset, bytes int
 		want          string
 		err           error
-	}{{5, 4, "chow", nil}, {5, 20, "chowder", io.EOF}, {20, 1, "", io.EOF}, {0, 0, "", nil}} {
+	}{
+		{offset: 5, bytes: 4, want: "chow"},
+		{offset: 5, bytes: 20, want: "chowder", err: io.EOF},
+		{offset: 20, bytes: 1, err: io.EOF},
+		{},
+	} {
 		p := make([]byte, c.bytes)
 		n, err := ReadAt(file, p, int64(c.offset))
 		if string(p[:n]) != c.want || err != c.err {
