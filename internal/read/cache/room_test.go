@@ -1,10 +1,12 @@
 package cache
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -164,4 +166,22 @@ func TestCopiesAreKeptAgainAfterThePackIsTakenAwayOrReplaced(t *testing.T) {
 			t.Errorf("with the pack %s, a new copy was not kept", name)
 		}
 	}
+}
+
+func TestTheBytesOfADissolvedCopyLeaveThePackThoughItKeepsItsLength(t *testing.T) {
+	withAFullDisk(t, func(c *Cache, _ *store.Budget, medium *storetest.Disk, held []version) {
+		gone := held[len(held)/2]
+		c.Drop(gone.PieceOf(0))
+		time.Sleep((wipeTicks + 1) * tickEvery)
+		for part := range slices.Chunk(gone.chunks[0], 1024) {
+			if bytes.Contains(medium.Files(packPath)[packPath], part) {
+				t.Fatal("some of it is still there")
+			}
+		}
+		for _, v := range held {
+			if v.Version != gone.Version && !canRead(c, v) {
+				t.Fatalf("version %d went with it", v.Version)
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package cache
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ const (
 	// Gathering stops at gatheredBytes. If the disk falls maxUnwrittenBytes behind, nothing more is kept.
 	gatheredBytes     = 1 << 20
 	maxUnwrittenBytes = 16 << 20
+	// Every wipeTicks, up to wipeBytes of dropped chunks are written over. By then new ones have taken the place of most.
+	wipeTicks = 5
+	wipeBytes = 8 << 20
 )
 
 // A batch is the chunks that are written and synced together. Its fields are guarded by the Cache's mu.
@@ -72,13 +76,18 @@ func (c *Cache) Run(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	defer c.closePack()
+	defer c.wipe()
 	defer c.Flush()
 	tending.Go(func() { c.tend(ctx) })
-	for {
+	for ticks := 0; ; {
 		select {
 		case <-c.flushTimer.C:
 		case <-c.flushWanted:
 		case <-c.ticked:
+			ticks++
+			if ticks%wipeTicks == 0 {
+				c.wipe()
+			}
 			c.closePack()
 			c.keepHeadroom()
 			continue
@@ -88,6 +97,12 @@ func (c *Cache) Run(ctx context.Context) {
 		c.Flush()
 		c.tidy()
 	}
+}
+
+func (c *Cache) wipe() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_ = errors.Join(c.pack.Wipe(wipeBytes), c.pack.Sync()) // nothing that is held depends on it
 }
 
 func (c *Cache) closePack() {

@@ -83,6 +83,10 @@ func TestAPowerCutAtAnyStepCostsNoValueThatWasSynced(t *testing.T) {
 					t.Fatal(err)
 				}
 				held[key] = value
+			case op == 7:
+				if err := p.Wipe(random.IntN(200_000)); err != nil {
+					t.Fatal(err)
+				}
 			case op < 8:
 				delete(held, key)
 				delete(synced, key)

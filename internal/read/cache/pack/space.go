@@ -19,6 +19,9 @@ type space struct {
 	withGap [longestGap + 1]groupSet
 	// changed has the groups whose tables are to be written.
 	changed groupSet
+	// remains has, by group, the free blocks that Wipe has yet to clear.
+	remains     []blockSet
+	withRemains groupSet
 }
 
 // gaps yields the first block and the length of each gap in a group.
@@ -108,6 +111,7 @@ func (s *space) indexOf(first uint32) (group, index int) {
 func (s *space) add(e extent) {
 	group, index := s.indexOf(e.first)
 	s.groups[group] = slices.Insert(s.groups[group], index, e)
+	s.noteRemains(e.run, false)
 	s.changed.set(group, true)
 	s.survey(group)
 }
@@ -116,6 +120,7 @@ func (s *space) add(e extent) {
 func (s *space) remove(r run) {
 	group, index := s.indexOf(r.first)
 	s.groups[group] = slices.Delete(s.groups[group], index, index+1)
+	s.noteRemains(r, true)
 	s.changed.set(group, true)
 	s.survey(group)
 }
