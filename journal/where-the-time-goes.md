@@ -55,3 +55,6 @@ In 47 boxes' profiles, system calls were 23%, following the ledger 13%, reading 
 | The lab adds to an overload. | Its player doubled its CPU on saturated machines, at real-time priority, and three relays ran out of files. |
 
 Five versions could not be read back after the run, at boxes on machines that were still saturated. The audit of the disks found no floor broken, and no read had wrong bytes.
+
+**The plan had weighed reads too lightly.** A fit to the 99 machines that were not saturated gave 1.15 cores for a machine, 0.061 for a box, 0.117 more for a trusted one, 0.0032 for each read a second, and nothing for a site.
+So a box costs what 19 reads a second do, where the plan had 88. Five of the eight saturated machines had parts of the busiest stadium. The plan now has these weights.

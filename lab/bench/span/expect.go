@@ -9,19 +9,17 @@ import (
 )
 
 // What a box costs its machine, with its relay and its clients, counted in reads a second at the box itself.
-// The weights were fitted to the CPU of 4,000 boxes: see journal/scale.md.
+// The weights were fitted to the CPU of 4,000 boxes: see journal/where-the-time-goes.md.
 const (
 	// boxCost is spent whatever the demand: the ledger, news, and other sites' misses.
-	boxCost = 220
-	// siteCost is shared by a site's boxes. It is the news that every site hears, and the envoys' work.
-	siteCost = 220
-	// siteReadCost is for each read anywhere in the site, and shared likewise, since any box may lead or carry it.
+	boxCost = 47
+	// siteReadCost is for each read anywhere in the site, and is shared by its boxes, since any box may lead or carry it.
 	siteReadCost = 1.5
 	// trustedCost is added for a box that may vote, and keeps copies. putCost is for each publish a second.
-	trustedCost = 500
-	putCost     = 20
+	trustedCost = 90
+	putCost     = 12
 	// costPerCore is what one core carries, with the lab's own work and the kernel's.
-	costPerCore = 1900
+	costPerCore = 670
 	// healCost is what a box that was cut off spends just after the heal, on top of its usual load and as a multiple of it.
 	// It has the ledger to catch up with, its connections to open and its held reads to answer: see journal/four-thousand.md.
 	healCost = 2
@@ -136,7 +134,7 @@ func expect(w *workload.Workload, sample int) (expectation, error) {
 			shared = shared.plus(requests[box])
 		}
 		for i, rate := range shared {
-			shared[i] = boxCost + (siteCost+siteReadCost*rate)/float64(site.Boxes)
+			shared[i] = boxCost + siteReadCost*rate/float64(site.Boxes)
 		}
 		for _, box := range site.BoxNames() {
 			x.loads[box] = shared.plus(requests[box])
