@@ -30,6 +30,7 @@ func (b *box) wireCopies() (err error) {
 		return err
 	}
 	b.floor = copies.Floor
+	b.closers = append(b.closers, b.floor)
 	b.delivery = copies.Delivery
 	b.trustedHolder = copies.TrustedHolder
 	b.publisher = copies.Publisher

@@ -3,6 +3,7 @@
 //
 //	powerloss publish SECONDS URL... > acks         publishes without a break, and lists what was acknowledged
 //	powerloss read URL... < acks                    reads each of those back
+//	powerloss list SITE BOX DATA_DIR > listing      lists a stopped box's floor copies, those still in its log too
 //	powerloss floor LISTING... < acks               looks for each in listings of "SITE BOX SHA256" lines
 //	powerloss churn SECONDS HISTORY URL... > acks   replaces, deletes and deploys names while readers roam
 //	powerloss judge URL... < HISTORY                holds that, and what the boxes serve now, against the promises
@@ -48,7 +49,7 @@ type ack struct {
 
 func main() {
 	client := &http.Client{Timeout: requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: atOnce}}
-	err := errors.New("usage: powerloss publish SECONDS URL... | read URL... | floor LISTING... | churn SECONDS HISTORY URL... | judge URL... (see the package comment)")
+	err := errors.New("usage: powerloss publish SECONDS URL... | read URL... | list SITE BOX DATA_DIR | floor LISTING... | churn SECONDS HISTORY URL... | judge URL... (see the package comment)")
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == "publish":
 		var seconds int
@@ -68,6 +69,8 @@ func main() {
 		err = judge(client, os.Stdin, args[1:])
 	case len(args) > 1 && args[0] == "read":
 		err = checkAll(func(a ack) error { return read(client, anyOf(args[1:]), a) })
+	case len(args) == 4 && args[0] == "list":
+		err = list(args[1], args[2], args[3])
 	case len(args) > 1 && args[0] == "floor":
 		err = checkFloor(args[1:])
 	}
@@ -134,7 +137,7 @@ func read(client *http.Client, url string, a ack) error {
 }
 
 func checkFloor(listings []string) error {
-	holders := map[string]map[string]string{} // by sum, each box's site
+	found := holders{}
 	for _, path := range listings {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -144,22 +147,11 @@ func checkFloor(listings []string) error {
 			var site, box, sum string
 			if _, err := fmt.Sscan(line, &site, &box, &sum); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
-			} else if holders[sum] == nil {
-				holders[sum] = map[string]string{}
 			}
-			holders[sum][box] = site
+			found.add(site, box, sum)
 		}
 	}
-	return checkAll(func(a ack) error {
-		sites := map[string]bool{}
-		for _, site := range holders[a.sum] {
-			sites[site] = true
-		}
-		if len(holders[a.sum]) < 3 || len(sites) < 2 {
-			return fmt.Errorf("it is only on %v", holders[a.sum])
-		}
-		return nil
-	})
+	return checkAll(found.check)
 }
 
 // checkAll checks each ack on the standard input, and that no version was given twice but to a release's files.

@@ -104,7 +104,8 @@ func (s *sim) diskComplaint() string {
 	for _, b := range s.boxes {
 		for _, path := range b.disk.Paths() {
 			isRemains := func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && s.wasDestroyedUnsaved(v) }
-			if strings.HasPrefix(path, store.SidecarDir) || s.mayKeep(b, path) || slices.ContainsFunc(s.history.order, isRemains) {
+			isEmptyLog := strings.HasPrefix(path, store.CopyLogDir) && len(b.disk.Files(path)[path]) == 0
+			if isEmptyLog || strings.HasPrefix(path, store.SidecarDir) || s.mayKeep(b, path) || slices.ContainsFunc(s.history.order, isRemains) {
 				continue
 			}
 			if !slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && v.intactOn(b.disk) }) {

@@ -110,8 +110,7 @@ func (k *TrustedHolder) Retire(rec object.Record) error {
 		_, err := k.shelf.moveIn(rec, k.placeOf(rec), 0, moveOut)
 		return err
 	}
-	_, err := k.shelf.enter(rec, k.placeOf(rec), 0, moveOut)
-	return err
+	return k.shelf.enter(rec, k.placeOf(rec), 0, moveOut)
 }
 
 func isMissing(floor *store.Floor, upload object.UploadID) bool {

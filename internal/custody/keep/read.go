@@ -74,7 +74,7 @@ func (s *Shelf) verify(rec object.Record) error {
 	store.Uncache(s.disk, s.pathOf(rec.Upload))
 	_, err := s.hash(rec)
 	c, _ := s.look(rec.Upload)
-	if err == nil && c.bad && s.disk.SyncDir(keptDir) == nil { // which may be what failed at the start
+	if err == nil && c.bad && store.SyncFile(s.disk, c.path(rec.Upload)) == nil { // which may be what failed
 		s.edit(rec.Upload, func(c *keptCopy) { c.bad = false })
 	}
 	return err

@@ -11,7 +11,10 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-var errNoRoom = errors.New("there is no room for a kept copy")
+var (
+	errNoRoom   = errors.New("there is no room for a kept copy")
+	errUnsynced = errors.New("the file could not be synced")
+)
 
 // A stage is a copy on its way in. One goroutine at a time writes it, finishes it and installs it,
 // and in any case discards it.
@@ -73,14 +76,18 @@ func (st *stage) Write(p []byte) (n int, err error) {
 	return n, st.err
 }
 
-// finish hashes what reached the disk, and syncs it.
+// finish hashes what reached the disk. It syncs a large file now, since its record may be a while
+// in coming.
 func (st *stage) finish() {
 	if st.err != nil {
 		return
 	}
 	hashes, err := hashFile(st.shelf.disk, st.path, st.size)
 	st.root = hashes.Root()
-	st.err = errors.Join(err, st.out.Sync())
+	st.err = err
+	if err == nil && !store.IsSmall(st.size) {
+		st.err = st.out.Sync()
+	}
 }
 
 func (st *stage) check(rec object.Record) error {
@@ -96,16 +103,39 @@ func (st *stage) install(rec object.Record, place ledger.Place) error {
 	if err != nil {
 		return err
 	}
-	isMoved, err := st.shelf.enter(rec, place, st.reserved, st.rename)
-	if isMoved {
-		st.shelf.budget.MarkPending(-st.reserved)
-		st.reserved = 0
+	s := st.shelf
+	named, found := s.look(rec.Upload)
+	if !found {
+		named = keptCopy{size: rec.Size, place: place}
 	}
-	return err
+	move, err := store.BeginMove(s.disk, store.StagedCopy{
+		File:       st.out,
+		Size:       st.size,
+		From:       st.path,
+		To:         named.path(rec.Upload),
+		OnUnsynced: func() { _ = s.check(rec, func(string) error { return errUnsynced }) },
+	})
+	if err != nil {
+		return err
+	}
+	c, err := s.moveIn(rec, place, st.reserved, func(to string) error { return st.noteRename(move.Rename(to)) })
+	if err != nil {
+		return err
+	}
+	s.budget.MarkPending(-st.reserved)
+	st.reserved = 0
+	return s.count(c, move.Finish())
 }
 
+// rename syncs the file and moves it. The caller syncs its new folder.
 func (st *stage) rename(to string) error {
-	err := st.shelf.disk.Rename(st.path, to)
+	if err := st.out.Sync(); err != nil {
+		return err
+	}
+	return st.noteRename(st.shelf.disk.Rename(st.path, to))
+}
+
+func (st *stage) noteRename(err error) error {
 	if err == nil {
 		st.path = ""
 	}
@@ -126,18 +156,22 @@ func (s *Shelf) moveTo(to string, rename renamer) error {
 
 // enter makes a synced file, for which so many kept bytes are charged already, a version's copy.
 // That doesn't count until its name is synced.
-func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rename renamer) (isMoved bool, _ error) {
+func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rename renamer) error {
 	c, err := s.moveIn(rec, place, charged, rename)
 	if err != nil {
-		return false, err
+		return err
 	}
-	err = s.disk.SyncDir(keptDir) // with the files unlocked, so that many share one commit of the journal
+	return s.count(c, s.disk.SyncDir(keptDir)) // with the files unlocked, so that many share one commit of the journal
+}
+
+// count lets a copy that has been moved in count, unless the sync of its name has failed. It returns that error.
+func (s *Shelf) count(c *keptCopy, err error) error {
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		c.bad = false
 	}
-	return true, err
+	return err
 }
 
 func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, rename renamer) (*keptCopy, error) {

@@ -107,7 +107,7 @@ func (d *unsyncable) SyncDir(dir string) error { return errors.Join(d.err, d.Dis
 func TestACopyWhoseFolderCouldNotBeSyncedIsNotCorruptAndCountsOnceItCanBe(t *testing.T) {
 	disk := &unsyncable{Disk: storetest.New(1 << 20).Mount()}
 	floor := open(t, disk, 1<<20)
-	rec, content := mustSave(t, floor, 1, 1000)
+	rec, content := mustSave(t, floor, 1, largeBytes)
 	disk.err = syscall.EMFILE
 	if save(floor, rec, content) == nil || floor.Verify(rec) == nil || floor.Has(rec) {
 		t.Error("a copy counted before it was synced")

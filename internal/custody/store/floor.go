@@ -2,7 +2,7 @@
 //
 // A floor copy is one plain file under floor/, and a sidecar in a log: its publisher's intent and
 // its chunk hashes. Bytes on their way in lie under staging/, and reach floor/ only whole, verified
-// and synced. The store decides nothing: package repair says what to keep.
+// and durable: synced, or in the log that small copies share. The store decides nothing: package repair says what to keep.
 package store
 
 import (
@@ -48,6 +48,7 @@ type Floor struct {
 	generations atomic.Uint32
 	faults      faults
 	sidecars    *sidecarLog
+	copyLog     *copyLog
 
 	mu     sync.Mutex // never held across I/O
 	twins  map[object.UploadID][]file
@@ -73,13 +74,23 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		onSeal:    func(Label) {},
 	}
 	f.clearStaging()
+	f.copyLog = newCopyLog(f.disk, &f.faults)
+	f.disk.copyLog.Store(nil)
+	logged, err := f.copyLog.replay()
+	if err != nil {
+		return nil, fmt.Errorf("read the log of small copies: %w", err)
+	}
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
-	_, err := ListAtStart(f.disk, SidecarDir)
+	_, err = ListAtStart(f.disk, SidecarDir)
 	f.faults.note(err)
 	f.sidecars, err = openSidecars(f.disk, f.index)
 	f.faults.note(err)
+	f.faults.note(f.restoreSidecars(logged))
+	f.copyLog.syncSidecars = f.sidecars.sync
+	f.disk.copyLog.Store(f.copyLog)
+	_ = f.Settle() // Tidy tries again
 	f.faults.note(f.takeInFormerFolders())
 	return f, nil
 }

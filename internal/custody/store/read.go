@@ -139,7 +139,7 @@ func (f *Floor) hashes(rec object.Record, c file) (object.ChunkHashes, error) {
 func (f *Floor) verify(rec object.Record, c file) (object.ChunkHashes, error) {
 	stamp, hashes, err := f.hashAt(c.path(), rec)
 	if err == nil && c.is(unreadable) {
-		err = f.disk.SyncDir(c.dir()) // which may be what failed at the start
+		err = SyncFile(f.disk, c.path()) // which may be what failed
 	}
 	if errors.Is(err, ErrRotten) || errors.Is(err, io.EOF) {
 		f.amend(c, func(c *file) { c.stamp = f.hashOf(stamp) }) // so that it is not Touched until it changes again

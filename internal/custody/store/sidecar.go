@@ -27,7 +27,10 @@ type sidecar struct {
 	Name object.Name `cbor:"4,keyasint,omitempty"`
 }
 
-func encodeFrame(s sidecar) []byte {
+func (s sidecar) isEmpty() bool { return s.Intent == nil && s.Hashes == nil }
+
+// encodeFrame takes a sidecar, or a struct that begins with one.
+func encodeFrame(s any) []byte {
 	payload := wire.Encode(s)
 	frame := binary.BigEndian.AppendUint32([]byte(frameMagic), uint32(len(payload)))
 	frame = binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(payload))

@@ -101,11 +101,12 @@ func TestTheSidecarsOfCopiesThatHaveGoneAreFreed(t *testing.T) {
 	expectIntents(t, open(t, disk.Mount(), 1<<20))
 }
 
-func TestCopiesThatAreSealedTogetherShareOneSyncAndOneFileForTheirSidecars(t *testing.T) {
+func TestLargeCopiesThatAreSealedTogetherShareOneSyncAndOneFileForTheirSidecars(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const copies = 16
-		disk := storetest.New(1 << 20)
-		floor := open(t, disk.Mount(), 1<<20)
+		disk := storetest.New(1 << 30)
+		floor := open(t, disk.Mount(), 1<<30)
+		files := len(disk.Paths())
 		syncs := 0
 		disk.Before(func(op, path string) {
 			if op == "sync" && strings.HasPrefix(path, store.SidecarDir) {
@@ -114,12 +115,12 @@ func TestCopiesThatAreSealedTogetherShareOneSyncAndOneFileForTheirSidecars(t *te
 		})
 		release := disk.Hang(store.SidecarDir)
 		for id := range byte(copies) {
-			go saveWithIntent(floor, id, 10)
+			go saveWithIntent(floor, id, largeBytes)
 		}
 		synctest.Wait()
 		release()
 		synctest.Wait()
-		if files := len(disk.Paths()); syncs > 2 || files != copies+1 {
+		if files = len(disk.Paths()) - files; syncs > 2 || files != copies+1 {
 			t.Errorf("%d copies took %d files, and %d syncs of sidecars", floor.Count(), files, syncs)
 		}
 	})
@@ -130,6 +131,7 @@ func TestRotInOneSidecarSparesTheOthersAndItsChunkHashesAreWrittenAgain(t *testi
 	floor := open(t, disk.Mount(), 1<<20)
 	first := mustSaveWithIntent(t, floor, 1, 2*object.ChunkBytes)
 	second := mustSaveWithIntent(t, floor, 2, 10)
+	must(t, floor.Settle())
 	disk.Rot(store.SidecarDir, 5) // in the first frame's length
 	floor = open(t, disk.Mount(), 1<<20)
 	if floor.Intent(first.Upload) != nil || !bytes.Equal(floor.Intent(second.Upload), intentOf(2)) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"syscall"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -30,6 +29,8 @@ type slot struct{ segment, offset, bytes uint32 }
 type frame struct {
 	upload object.UploadID
 	data   []byte
+	// isLogged is set if the log of small copies has it too, so that it needs no sync yet.
+	isLogged bool
 }
 
 type sidecarLog struct {
@@ -42,6 +43,7 @@ type sidecarLog struct {
 	writers     *group[frame]
 	active      File // nil until this run first writes, and after a failure
 	activeBytes uint32
+	isUnsynced  bool
 	last        uint32 // the highest segment's number
 
 	mu sync.Mutex // held while a slot changes, and never across I/O
@@ -53,22 +55,8 @@ func segmentPath(segment uint32) string { return fmt.Sprintf("%s/%d", SidecarDir
 
 // scan visits each intact frame of a segment, even if it fails for a bad sector.
 func (l *sidecarLog) scan(segment uint32, visit func(frame, slot)) error {
-	stamp, err := l.disk.Stat(segmentPath(segment))
-	if err != nil {
-		return err
-	}
 	const longestSegmentBytes = 64 * segmentBytes // far more than a last batch can add
-	data := make([]byte, min(stamp.Bytes, longestSegmentBytes))
-	err = ReadFull(l.disk, segmentPath(segment), data, 0)
-	if errors.Is(err, ErrStalled) {
-		return err
-	}
-	for offset := 0; errors.Is(err, syscall.EIO) && offset < len(data); offset += BlockBytes {
-		block := data[offset:min(offset+BlockBytes, len(data))]
-		if errors.Is(ReadFull(l.disk, segmentPath(segment), block, int64(offset)), ErrStalled) {
-			return err
-		}
-	}
+	data, err := readSalvaging(l.disk, segmentPath(segment), longestSegmentBytes)
 	for offset := 0; ; {
 		skipped := bytes.Index(data[offset:], []byte(frameMagic))
 		if skipped < 0 {
@@ -169,6 +157,33 @@ func (l *sidecarLog) put(sidecars ...sidecar) error {
 	for i, s := range sidecars {
 		frames[i] = frame{upload: s.Upload, data: encodeFrame(s)}
 	}
+	return l.write(frames)
+}
+
+// putLogged is put for a sidecar that the log of small copies is about to take. It is durable after sync.
+func (l *sidecarLog) putLogged(s sidecar) error {
+	return l.write([]frame{{upload: s.Upload, data: encodeFrame(s), isLogged: true}})
+}
+
+func (l *sidecarLog) sync() error {
+	defer l.writers.takeTurn()()
+	return l.syncActive()
+}
+
+// syncActive needs the turn.
+func (l *sidecarLog) syncActive() error {
+	if !l.isUnsynced {
+		return nil
+	}
+	l.isUnsynced = false
+	err := l.active.Sync()
+	if err != nil {
+		l.endSegment() // after a failed sync, a later one proves nothing
+	}
+	return err
+}
+
+func (l *sidecarLog) write(frames []frame) error {
 	return l.writers.join(frames, func(frames []frame) error {
 		slots, err := l.append(frames)
 		l.mu.Lock()
@@ -180,7 +195,7 @@ func (l *sidecarLog) put(sidecars ...sidecar) error {
 	})
 }
 
-// append writes and syncs frames, and says where. It needs the turn.
+// append writes frames, syncs them unless all are logged, and says where they are. It needs the turn.
 func (l *sidecarLog) append(frames []frame) ([]slot, error) {
 	if l.activeBytes >= segmentBytes {
 		l.endSegment()
@@ -197,12 +212,15 @@ func (l *sidecarLog) append(frames []frame) ([]slot, error) {
 		data = append(data, f.data...)
 	}
 	_, err := l.active.WriteAt(data, int64(l.activeBytes))
-	if err == nil {
-		err = l.active.Sync()
-	}
 	if err != nil {
-		l.endSegment() // after a failed sync, a later one proves nothing
+		l.endSegment()
 		return nil, err
+	}
+	l.isUnsynced = true
+	if slices.ContainsFunc(frames, func(f frame) bool { return !f.isLogged }) {
+		if err := l.syncActive(); err != nil {
+			return nil, err
+		}
 	}
 	l.activeBytes += uint32(len(data))
 	return slots, nil
@@ -228,6 +246,7 @@ func (l *sidecarLog) beginSegment() error {
 }
 
 func (l *sidecarLog) endSegment() {
+	_ = l.syncActive() // a logged copy can do without
 	if l.active != nil {
 		l.active.Close() // whatever matters was synced
 	}

@@ -145,8 +145,8 @@ func (s *Stage) Attach(intent []byte) {
 
 // Seal makes the stage a floor copy, durably, if what is on the disk is exactly the bytes
 // with this size and root. It replaces any copy of the same upload. On an error the stage is
-// discarded. Seals that are under way together share the syncs of the folder and the sidecars, so
-// seal many copies from many goroutines.
+// discarded. Seals that are under way together share their syncs, so seal many copies from many
+// goroutines.
 func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -169,29 +169,36 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 		return fmt.Errorf("seal upload %x: the staged bytes don't match their hash", label.Upload)
 	}
 	c := s.floor.newFile(label, stamp, s.floor.budget.Footprint(size))
-	return s.floor.writeFailed(s.installLocked(c, hashes, root))
+	return s.floor.writeFailed(s.installLocked(c, size, hashes, root))
 }
 
-// syncLocked makes the staged file and its sidecar durable. The two syncs overlap, so a file system
-// can serve both with one commit.
-func (s *Stage) syncLocked(upload object.UploadID, hashes object.ChunkHashes) error {
-	side := s.floor.sidecars.get(upload)
+// beginMoveLocked makes the staged file and its sidecar durable. Unless the log takes them, the two
+// syncs overlap, so a file system can serve both with one commit.
+func (s *Stage) beginMoveLocked(c file, size int64, hashes object.ChunkHashes) (*Move, error) {
+	f := s.floor
+	m := &Move{disk: f.disk, StagedCopy: StagedCopy{File: s.out, Size: size, From: s.path, To: c.path()}}
+	m.OnUnsynced = func() { f.amend(c, func(c *file) { c.mark(unreadable, true) }) }
+	side := f.sidecars.get(c.upload)
 	if s.intent != nil {
 		side.Intent = s.intent
 	}
 	if len(hashes) > object.HashBytes {
 		side.Hashes = hashes
 	}
-	if side.Intent == nil && side.Hashes == nil {
-		return s.out.Sync()
+	// The sidecar is written first, so that whatever settles the copy syncs that too.
+	if IsSmall(size) && (side.isEmpty() || f.sidecars.putLogged(side) == nil) && m.log(side) {
+		return m, nil
+	}
+	if side.isEmpty() {
+		return m, s.out.Sync()
 	}
 	saved := make(chan error, 1)
-	go func() { saved <- s.floor.sidecars.put(side) }()
-	return errors.Join(s.out.Sync(), <-saved)
+	go func() { saved <- f.sidecars.put(side) }()
+	return m, errors.Join(s.out.Sync(), <-saved)
 }
 
-// installLocked syncs the staged file, moves it among the floor copies, and syncs their folder.
-func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Hash) error {
+// installLocked moves the staged file among the floor copies, durably.
+func (s *Stage) installLocked(c file, size int64, hashes object.ChunkHashes, root object.Hash) error {
 	f := s.floor
 	defer f.locks.lock(c.upload)()
 	defer func() {
@@ -199,32 +206,33 @@ func (s *Stage) installLocked(c file, hashes object.ChunkHashes, root object.Has
 			f.sidecars.drop(c.upload)
 		}
 	}()
-	if err := s.syncLocked(c.upload, hashes); err != nil {
-		return err
-	}
 	old := f.find(c.upload)
 	if old.exists() {
 		c.setLabel(old.label())
 	}
-	err := f.moveIn(s.path, c)
+	move, err := s.beginMoveLocked(c, size, hashes)
+	if err != nil {
+		return err
+	}
+	err = f.moveInBy(move.Rename, c)
 	badCopyInTheWay := durable.Damaged(err) && old.condemned()
 	if badCopyInTheWay && f.disk.Remove(c.path()) == nil {
-		err = f.disk.Rename(s.path, c.path()) // what was there could not be replaced, as a folder can't
+		err = move.Rename(c.path()) // what was there could not be replaced, as a folder can't
 	}
 	if err != nil {
 		return err
 	}
 	s.path = ""
 	s.reserved -= c.charged()
-	err = f.enter(c)
+	err = f.enter(c, move.Finish())
 	f.budget.MarkPending(-c.charged()) // only now that the hook has heard of the file
 	f.rememberHashes(c.upload, hashes, root)
 	return err
 }
 
-// enter syncs the folder of a file that has been moved in and paid for, and makes it its upload's.
-func (f *Floor) enter(c file) error {
-	err := f.disk.SyncDir(c.dir())
+// enter makes a file that has been moved in and paid for its upload's. It returns err, which says
+// whether the file's name is durable.
+func (f *Floor) enter(c file, err error) error {
 	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for
 	// nothing.
 	c.mark(unreadable, err != nil)
@@ -239,9 +247,13 @@ func (f *Floor) enter(c file) error {
 // moveIn gives a file its place among the floor copies, and makes their folder again if that has
 // been removed.
 func (f *Floor) moveIn(from string, c file) error {
-	err := f.disk.Rename(from, c.path())
+	return f.moveInBy(func(to string) error { return f.disk.Rename(from, to) }, c)
+}
+
+func (f *Floor) moveInBy(rename func(to string) error, c file) error {
+	err := rename(c.path())
 	if errors.Is(err, fs.ErrNotExist) && f.disk.MakeDir(c.dir()) == nil {
-		return f.disk.Rename(from, c.path())
+		return rename(c.path())
 	}
 	return err
 }
@@ -285,6 +297,7 @@ func (f *Floor) Tidy() {
 	// A file that a loss of power brought back would otherwise have lost its sidecar.
 	syncRemovals := func() error { return errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir)) }
 	if !f.Stalled() {
+		f.faults.note(f.copyLog.tidy())
 		f.faults.note(f.sidecars.compact(syncRemovals))
 	}
 	f.mu.Lock()

@@ -70,7 +70,8 @@ func TestACopyIsOnePlainFileAndOutlastsARestart(t *testing.T) {
 		dir := t.TempDir()
 		rec, content := mustSave(t, open(t, storetest.Dir(t, dir), 1<<20), 1, size)
 		files, _ := filepath.Glob(dir + "/*/*")
-		files = slices.DeleteFunc(files, func(path string) bool { return filepath.Base(filepath.Dir(path)) == store.SidecarDir })
+		logs := []string{store.SidecarDir, store.CopyLogDir}
+		files = slices.DeleteFunc(files, func(path string) bool { return slices.Contains(logs, filepath.Base(filepath.Dir(path))) })
 		if len(files) != 1 || filepath.Base(filepath.Dir(files[0])) != "floor" {
 			t.Fatalf("the files are %v", files)
 		}
@@ -91,7 +92,13 @@ func TestACopyIsOnePlainFileAndOutlastsARestart(t *testing.T) {
 }
 
 func TestPowerLostAtAnyStepLeavesAWholeCopyOrNone(t *testing.T) {
-	rec, content := version(1, 100_000)
+	for _, size := range []int{100_000, largeBytes} {
+		losePowerAtEachStep(t, size)
+	}
+}
+
+func losePowerAtEachStep(t *testing.T, size int) {
+	rec, content := version(1, size)
 	for _, keepNames := range []bool{false, true} {
 		for crashAt, sealed := 1, false; !sealed; crashAt++ {
 			disk := storetest.New(1 << 20)

@@ -84,7 +84,7 @@ func (f *Floor) moveInVerified(path string, as Label, rec object.Record) (isMove
 		return false, f.faults.note(err)
 	}
 	f.budget.addFloor(c.charged())
-	err = f.faults.note(f.enter(c))
+	err = f.faults.note(f.enter(c, f.disk.SyncDir(c.dir())))
 	f.rememberHashes(c.upload, hashes, rec.Root)
 	return true, err
 }

@@ -24,7 +24,8 @@ const (
 // ErrStalled means that a call to the disk has brought neither a result nor an error. It says nothing against any file.
 var ErrStalled = errors.New("the disk has stopped answering")
 
-// A Watchdog is a Disk that notices calls which don't return. It also has the callers who sync one folder share the syncs.
+// A Watchdog is a Disk that notices calls which don't return. It also has the callers who sync one folder share the syncs,
+// and keeps the log of small copies true to their files.
 //
 // It gives up on Stat and on ReadFull, whose callers can go elsewhere. It waits for every change, however
 // long that takes: a rename or a removal that was given up could take effect later, under another file.
@@ -34,6 +35,8 @@ type Watchdog struct {
 	stalled atomic.Bool   // whether any call is overdue
 	folders sync.Map      // from a folder to the group that syncs it
 	syncing chan struct{} // has an element for each file that is being synced
+	// copyLog is nil until a Floor has been opened on the disk.
+	copyLog atomic.Pointer[copyLog]
 
 	mu      sync.Mutex
 	overdue map[string]int // calls, by path
@@ -151,11 +154,21 @@ func (w *Watchdog) SyncDir(dir string) error {
 }
 
 func (w *Watchdog) Rename(from, to string) error {
+	if err := w.copyLog.Load().letGo(from, to); err != nil {
+		return err
+	}
+	return w.rename(from, to)
+}
+
+func (w *Watchdog) rename(from, to string) error {
 	defer w.time(to)()
 	return w.Disk.Rename(from, to)
 }
 
 func (w *Watchdog) Remove(path string) error {
+	if err := w.copyLog.Load().letGo(path); err != nil {
+		return err
+	}
 	defer w.time(path)()
 	return w.Disk.Remove(path)
 }

@@ -80,20 +80,23 @@ func TestAReadThatWasGivenUpWritesNothingWhenItReturns(t *testing.T) {
 }
 
 func TestAHungWriteIsWaitedForAndNoOtherIsBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := storetest.New(1 << 20)
-		floor := open(t, disk.Mount(), 1<<20)
-		rec, content := version(1, 100)
-		release := disk.Hang("floor")
-		saved := make(chan error)
-		go func() { saved <- save(floor, rec, content) }()
-		time.Sleep(time.Minute)
-		if _, err := floor.Stage(1); err == nil || !floor.Stalled() {
-			t.Errorf("stalled: %v; a new stage gave %v", floor.Stalled(), err)
-		}
-		release()
-		if err := <-saved; err != nil || floor.Stalled() {
-			t.Errorf("stalled: %v; the copy that waited gave %v", floor.Stalled(), err)
-		}
-	})
+	for folder, size := range map[string]int{"floor": largeBytes, store.CopyLogDir: 100} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := storetest.New(1 << 20)
+			floor := open(t, disk.Mount(), 1<<20)
+			rec, content := version(1, size)
+			release := disk.Hang(folder)
+			saved := make(chan error)
+			go func() { saved <- save(floor, rec, content) }()
+			time.Sleep(time.Minute)
+			if _, err := floor.Stage(1); err == nil || !floor.Stalled() {
+				t.Errorf("stalled: %v; a new stage gave %v", floor.Stalled(), err)
+			}
+			release()
+			synctest.Wait()
+			if err := <-saved; err != nil || floor.Stalled() {
+				t.Errorf("stalled: %v; the copy that waited gave %v", floor.Stalled(), err)
+			}
+		})
+	}
 }

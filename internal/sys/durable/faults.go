@@ -20,6 +20,9 @@ func Damaged(err error) bool {
 	return isAny(err, syscall.EIO, corrupt, syscall.EBADMSG) || isWrongKind(err)
 }
 
+// IsUnwritable reports whether an error means that the whole disk is full or read-only.
+func IsUnwritable(err error) bool { return isAny(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS) }
+
 // isWrongKind reports whether an error means that something else stands in a file's or a folder's place.
 func isWrongKind(err error) bool {
 	return isAny(err, syscall.ELOOP, syscall.EISDIR, syscall.ENOTDIR, syscall.EEXIST)

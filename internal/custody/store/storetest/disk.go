@@ -3,6 +3,7 @@
 package storetest
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
 	"maps"
@@ -21,9 +22,11 @@ import (
 type Disk struct {
 	readTime atomic.Int64
 
-	mu       sync.Mutex
-	files    map[string]*inode // as a running system sees them
-	synced   map[string]*inode // as they would be found after a loss of power
+	mu     sync.Mutex
+	files  map[string]*inode // as a running system sees them
+	synced map[string]*inode // as they would be found after a loss of power
+	// taken are the files that a loss of power has changed or taken away.
+	taken    map[string]bool
 	capacity int64
 	clock    int64
 	mounts   int
@@ -44,7 +47,7 @@ type inode struct {
 
 // New makes an empty Disk that holds so many bytes.
 func New(capacity int64) *Disk {
-	return &Disk{files: map[string]*inode{}, synced: map[string]*inode{}, capacity: capacity}
+	return &Disk{files: map[string]*inode{}, synced: map[string]*inode{}, taken: map[string]bool{}, capacity: capacity}
 }
 
 // Before sets a hook that is called, with no lock held, ahead of each change to the disk.
@@ -75,6 +78,11 @@ func (d *Disk) LosePower(keepNames bool) {
 	if keepNames {
 		d.synced = d.files
 	}
+	for name, n := range d.files {
+		if !d.isSyncedLocked(name, n) {
+			d.taken[name] = true
+		}
+	}
 	d.files = maps.Clone(d.synced)
 	for _, n := range d.files {
 		n.bytes = slices.Clone(n.synced)
@@ -84,10 +92,13 @@ func (d *Disk) LosePower(keepNames bool) {
 // Clone is a backup: another Disk with the same files, all synced.
 func (d *Disk) Clone() *Disk {
 	c := New(d.capacity)
-	for name, bytes := range d.Files("") {
-		c.files[name] = &inode{bytes: slices.Clone(bytes), synced: bytes}
+	for name, contents := range d.Files("") {
+		c.files[name] = &inode{bytes: slices.Clone(contents), synced: contents}
 	}
 	c.synced = maps.Clone(c.files)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c.taken = maps.Clone(d.taken)
 	return c
 }
 
@@ -111,19 +122,59 @@ func (d *Disk) Paths() []string {
 	return slices.Sorted(maps.Keys(d.files))
 }
 
-// Durable returns the contents of a file with the prefix that would outlast a loss of power. Do not modify them.
+// Durable returns the contents of a file with the prefix that would outlast a loss of power, by itself
+// or by the log of small copies. Do not modify them.
 func (d *Disk) Durable(prefix string) ([]byte, bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	var torn *inode
 	for name, n := range d.files {
-		if strings.HasPrefix(name, prefix) && d.synced[name] == n && n.spoiled == nil && len(n.badSectors) == 0 {
+		if !strings.HasPrefix(name, prefix) || !n.isSound() || d.synced[name] != n {
+			continue
+		}
+		if d.isSyncedLocked(name, n) && !d.taken[name] {
 			return n.synced, true
+		}
+		torn = n
+	}
+	if contents, isLogged := d.loggedLocked(prefix); isLogged {
+		return contents, true
+	}
+	if torn == nil {
+		return nil, false
+	}
+	return torn.synced, true
+}
+
+func (n *inode) isSound() bool { return n.spoiled == nil && len(n.badSectors) == 0 }
+
+func (d *Disk) isSyncedLocked(name string, n *inode) bool {
+	return d.synced[name] == n && bytes.Equal(n.synced, n.bytes)
+}
+
+// loggedLocked finds a file in the synced part of the log of small copies. That counts only if the
+// file is the same, or a loss of power has taken it: the log is soon emptied, and mends nothing else.
+func (d *Disk) loggedLocked(prefix string) ([]byte, bool) {
+	for segment, log := range d.files {
+		if path.Dir(segment) != store.CopyLogDir || d.synced[segment] != log {
+			continue
+		}
+		for name, contents := range store.LoggedCopies(log.synced) {
+			n := d.files[name]
+			isSame := n != nil && n.isSound() && bytes.Equal(n.bytes, contents)
+			if strings.HasPrefix(name, prefix) && (isSame || d.taken[name]) {
+				return contents, true
+			}
 		}
 	}
 	return nil, false
 }
 
-// Used is the size of all the files that a budget is for, and so leaves out the sidecars.
+func isLog(name string) bool {
+	return path.Dir(name) == store.SidecarDir || path.Dir(name) == store.CopyLogDir
+}
+
+// Used is the size of all the files that a budget is for, and so leaves out the logs.
 func (d *Disk) Used() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -132,7 +183,7 @@ func (d *Disk) Used() int64 {
 
 func (d *Disk) usedLocked() (used int64) {
 	for name, n := range d.files {
-		if path.Dir(name) != store.SidecarDir {
+		if !isLog(name) {
 			used += int64(len(n.bytes))
 		}
 	}
@@ -343,7 +394,7 @@ func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.mount.do("write", f.path, func() error {
 		f.inode.badSectors = slices.DeleteFunc(f.inode.badSectors, within(offset, p))
 		more := max(0, int(offset)+len(p)-len(f.inode.bytes))
-		if path.Dir(f.path) != store.SidecarDir && f.mount.usedLocked()+int64(more) > f.mount.capacity {
+		if !isLog(f.path) && f.mount.usedLocked()+int64(more) > f.mount.capacity {
 			return syscall.ENOSPC
 		}
 		f.inode.bytes = append(f.inode.bytes, make([]byte, more)...)

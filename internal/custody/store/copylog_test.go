@@ -1,0 +1,281 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
+	"harborline.example/tidewater/internal/object"
+)
+
+// largeBytes is too much for the log of small copies.
+const largeBytes = 200_000
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func loggedBytes(disk *storetest.Disk) (total int) {
+	for _, segment := range disk.Files(store.CopyLogDir) {
+		total += len(segment)
+	}
+	return total
+}
+
+// withFloor runs a test in simulated time, so that nothing settles the log until it sleeps.
+func withFloor(t *testing.T, test func(*testing.T, *storetest.Disk, *store.Floor)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.New(1 << 30)
+		test(t, disk, open(t, disk.Mount(), 1<<30))
+	})
+}
+
+func TestSmallCopiesThatComeTogetherShareOneSyncAndOutlastAPowerCut(t *testing.T) {
+	for _, keepNames := range []bool{false, true} {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			const copies = 16
+			mustSaveWithIntent(t, floor, copies, 10)
+			time.Sleep(time.Second)
+			var syncs atomic.Int32
+			disk.Before(func(op, _ string) {
+				if strings.HasPrefix(op, "sync") {
+					syncs.Add(1)
+				}
+			})
+			release := disk.Hang(store.CopyLogDir)
+			var seals sync.WaitGroup
+			for id := range byte(copies) {
+				seals.Go(func() { mustSaveWithIntent(t, floor, id, 1000*int(id)) })
+			}
+			synctest.Wait()
+			release()
+			seals.Wait()
+			if files := len(disk.Files("floor/")); syncs.Load() > 2 || files != copies+1 {
+				t.Errorf("%d plain files took %d syncs", files, syncs.Load())
+			}
+
+			disk.LosePower(keepNames)
+			floor = open(t, disk.Mount(), 1<<30)
+			disk.LosePower(false)
+			floor = open(t, disk.Mount(), 1<<30)
+			for id := range byte(copies) {
+				rec, _ := version(id, 1000*int(id))
+				must(t, floor.Verify(rec))
+			}
+			expectIntents(t, floor)
+			if floor.Fault() != nil || loggedBytes(disk) > 0 || disk.Used() != floor.Usage().Floor {
+				t.Errorf("the fault is %v, the log has %d bytes, and the budget %+v", floor.Fault(), loggedBytes(disk), floor.Usage())
+			}
+		})
+	}
+}
+
+func TestTheLogIsEmptiedByItselfAndItsCopiesThenOutlastAPowerCut(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		rec := mustSaveWithIntent(t, floor, 1, 1000)
+		time.Sleep(store.SettleAfter + time.Second)
+		if loggedBytes(disk) > 0 {
+			t.Fatal("the log still has the copy")
+		}
+		disk.LosePower(false)
+		floor = open(t, disk.Mount(), 1<<30)
+		must(t, floor.Verify(rec))
+		expectIntents(t, floor)
+	})
+}
+
+// The power fails at each step of two seals, a removal and a settling, and then at each step of the start.
+func TestNoPowerCutLosesASealedCopyOrBringsBackOneThatWasRemoved(t *testing.T) {
+	const never = 1 << 30
+	cutAt := func(disk *storetest.Disk, step int, keepNames bool, work func()) (wasCut bool) {
+		var steps atomic.Int32
+		disk.Before(func(string, string) {
+			if int(steps.Add(1)) == step {
+				disk.LosePower(keepNames)
+			}
+		})
+		work()
+		disk.Before(nil)
+		disk.LosePower(keepNames)
+		return int(steps.Load()) >= step
+	}
+	play := func(step, startStep int, keepNames bool) (wasCut bool) {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			sealed := []object.Record{mustSaveWithIntent(t, floor, 1, 10)}
+			gone := mustSaveWithIntent(t, floor, 2, 10)
+			var isRemoved bool
+			wasCut = cutAt(disk, step, keepNames, func() {
+				isRemoved = floor.RemoveForGood(gone.Upload) == nil
+				for id := byte(3); id <= 4; id++ {
+					if rec, err := saveWithIntent(floor, id, 10); err == nil {
+						sealed = append(sealed, rec)
+					}
+				}
+				if startStep == never {
+					_ = floor.Settle() // the cut fails any of these
+				}
+			})
+			wasCut = cutAt(disk, startStep, keepNames, func() { _, _ = store.OpenFloor(disk.Mount(), store.NewBudget(1<<30)) }) || wasCut
+			floor = open(t, disk.Mount(), 1<<30)
+			for _, rec := range sealed {
+				must(t, floor.Verify(rec))
+			}
+			for _, label := range floor.Labels() {
+				rec, _ := version(label.Upload[0], 10)
+				must(t, floor.Verify(rec))
+			}
+			expectIntents(t, floor)
+			if isRemoved && floor.Has(gone) {
+				t.Errorf("steps %d and %d: a removed copy is back", step, startStep)
+			}
+		})
+		return wasCut
+	}
+	for _, keepNames := range []bool{false, true} {
+		for step := 1; play(step, never, keepNames); {
+			step++
+		}
+		for step := 1; play(never, step, keepNames); {
+			step++
+		}
+	}
+}
+
+func TestAStartBringsBackNoCopyThatWasRemovedOrMovedOut(t *testing.T) {
+	for name, dispose := range map[string]func(*store.Floor, object.UploadID) error{
+		"removed":   (*store.Floor).Remove,
+		"moved out": func(f *store.Floor, upload object.UploadID) error { return f.MoveOut(upload, "trash/file") },
+	} {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			rec, _ := mustSave(t, floor, 1, 1000)
+			must(t, dispose(floor, rec.Upload))
+			if open(t, disk.Mount(), 1<<30).Has(rec) {
+				t.Errorf("a copy that was %s is back", name)
+			}
+		})
+	}
+}
+
+func TestAStartMakesNoCopyOfAStageThatWasLoggedAndThenGivenUp(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		disk.Before(func(op, path string) {
+			if op == "rename" {
+				disk.Delete(path)
+			}
+		})
+		rec, content := version(1, 1000)
+		if save(floor, rec, content) == nil {
+			t.Fatal("it was sealed")
+		}
+		disk.Before(nil)
+		if open(t, disk.Mount(), 1<<30).Has(rec) {
+			t.Error("the start made a copy of it")
+		}
+	})
+}
+
+func TestAStartDoesNotUndoAWipeOfTheFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		rec, _ := mustSave(t, open(t, storetest.Dir(t, dir), 1<<20), 1, 1000)
+		must(t, os.RemoveAll(filepath.Join(dir, "floor")))
+		for range 2 {
+			if open(t, storetest.Dir(t, dir), 1<<20).Has(rec) {
+				t.Error("the copy is back")
+			}
+		}
+	})
+}
+
+func TestRotThatAStartMendsCountsAgainstTheDisk(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		rec, _ := mustSave(t, floor, 1, 1000)
+		disk.Rot("floor/", 7)
+		floor = open(t, disk.Mount(), 1<<30)
+		if floor.Verify(rec) != nil || floor.Fault() == nil {
+			t.Errorf("the copy gives %v, and the disk's fault is %v", floor.Verify(rec), floor.Fault())
+		}
+	})
+}
+
+func TestACopyThatIsSealedAfterTheLogWasRemovedStillOutlastsAPowerCut(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		disk.Delete(store.CopyLogDir)
+		rec, _ := mustSave(t, floor, 1, 1000)
+		disk.LosePower(false)
+		must(t, open(t, disk.Mount(), 1<<30).Verify(rec))
+	})
+}
+
+func TestAFileThatFailsItsSyncIsCondemnedAndKeepsNoOtherInTheLog(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		bad, _ := mustSave(t, floor, 1, 1000)
+		good, _ := mustSave(t, floor, 2, 1000)
+		disk.Spoil("floor/01", syscall.EIO)
+		must(t, floor.Settle())
+		if floor.Has(bad) || !floor.Has(good) || floor.Fault() == nil || loggedBytes(disk) > 0 {
+			t.Errorf("the bad copy counts: %v; the fault is %v; the log has %d bytes", floor.Has(bad), floor.Fault(), loggedBytes(disk))
+		}
+	})
+}
+
+func TestAStartOnADiskThatTakesNoWritesKeepsTheLogForALaterOne(t *testing.T) {
+	for _, refusal := range []error{syscall.EROFS, syscall.ENOSPC, syscall.EIO} {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			rec, _ := mustSave(t, floor, 1, 1000)
+			disk.LosePower(false)
+			disk.RefuseChanges(refusal)
+			floor = open(t, disk.Mount(), 1<<30)
+			disk.RefuseChanges(nil)
+			floor.Tidy()
+			disk.LosePower(false)
+			must(t, open(t, disk.Mount(), 1<<30).Verify(rec))
+		})
+	}
+}
+
+func TestTheLogStaysBoundedWhileItCannotBeSettled(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		mustSave(t, floor, 0, 1000)
+		disk.Spoil("floor/00", syscall.EMFILE)
+		for id := range byte(200) {
+			mustSave(t, floor, id+1, 120_000)
+		}
+		if loggedBytes(disk) > 17<<20 {
+			t.Errorf("the log has %d bytes", loggedBytes(disk))
+		}
+		if err := floor.Remove(object.UploadID{0}); !errors.Is(err, syscall.EMFILE) {
+			t.Errorf("the removal of a copy that is still in the log gave %v", err)
+		}
+	})
+}
+
+func TestAFrameThatAPublisherPlantsInAnObjectIsNeverReplayed(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		other := storetest.New(1 << 20)
+		planted, _ := mustSave(t, open(t, other.Mount(), 1<<20), 9, 100)
+		var frame []byte
+		for _, segment := range other.Files(store.CopyLogDir) {
+			frame = bytes.Clone(segment)
+		}
+		rec := object.Record{Upload: object.UploadID{1}, Size: int64(len(frame)), Root: object.ChunkHashes{}.Add(frame).Root()}
+		must(t, save(floor, rec, frame))
+		disk.Rot(store.CopyLogDir, 20)
+		if open(t, disk.Mount(), 1<<30).Has(planted) {
+			t.Error("the planted copy was made")
+		}
+	})
+}

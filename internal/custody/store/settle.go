@@ -1,0 +1,215 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/sys/durable"
+)
+
+const (
+	// maxSyncedSingly is how many of a folder's files are synced one by one. For more, one sync of
+	// the file system is cheaper, though it writes other files' changes too.
+	maxSyncedSingly = 64
+	// renameWait is how long a settling waits for the copies that have just been logged to get their names.
+	renameWait = 100 * time.Millisecond
+	// closeWait is ample for one settling on a disk that is well.
+	closeWait = 2 * time.Second
+)
+
+// Settle makes every small copy durable as a plain file, and empties their log.
+func (f *Floor) Settle() error { return f.faults.note(f.copyLog.settle()) }
+
+// Close settles the log, so that a stopped box has all its copies in plain files. It gives up on a
+// disk that hangs, and leaves that to the next start.
+func (f *Floor) Close() error {
+	settled := make(chan error, 1)
+	go func() { settled <- f.Settle() }()
+	select {
+	case err := <-settled:
+		return err
+	case <-time.After(closeWait):
+		return ErrStalled
+	}
+}
+
+// settle returns once the log has nothing that it had before the call. After an error it still may.
+func (l *copyLog) settle() error {
+	return l.settlers.join(nil, func([]struct{}) error {
+		var err error
+		for _, segment := range l.endActive() {
+			err = errors.Join(err, l.settleSegment(segment))
+		}
+		return err
+	})
+}
+
+// endActive replaces the active segment, unless that is empty, and lists those that have ended.
+func (l *copyLog) endActive() []*logSegment {
+	l.mu.Lock()
+	isEmpty := l.active != nil && len(l.active.moves) == 0
+	ended := slices.Clone(l.ended)
+	l.mu.Unlock()
+	if isEmpty {
+		return ended
+	}
+	next, _ := l.beginSegment() // with none, as on a full disk, copies go without until the next settling
+	defer l.writers.takeTurn()()
+	if l.active != nil {
+		l.active.close()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.active != nil {
+		l.ended = append(l.ended, l.active)
+	}
+	l.active = next
+	if l.timer != nil {
+		l.timer.Stop()
+		l.timer = nil
+	}
+	return slices.Clone(l.ended)
+}
+
+// settleSegment syncs the files of a segment that has ended, and then removes it for good.
+func (l *copyLog) settleSegment(segment *logSegment) error {
+	l.awaitRenames(segment)
+	if err := l.restoreAll(segment); err != nil {
+		return err
+	}
+	byFolder := map[string][]*Move{}
+	for _, m := range segment.moves {
+		byFolder[path.Dir(m.To)] = append(byFolder[path.Dir(m.To)], m)
+	}
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		if err := l.syncFolder(folder, byFolder[folder]); err != nil {
+			return err
+		}
+	}
+	l.faults.note(l.syncSidecars()) // a copy can do without
+	if err := unlessMissing(l.disk.Remove(segment.path)); err != nil {
+		return err
+	}
+	if err := unlessMissing(l.disk.SyncDir(CopyLogDir)); err != nil {
+		return err
+	}
+	l.forget(segment)
+	return nil
+}
+
+// awaitRenames returns once no more of a segment's copies can get their names unsynced. The wait is
+// bounded, since a copy's owner may be behind a lock whose holder waits for this settling.
+func (l *copyLog) awaitRenames(segment *logSegment) {
+	ctx, cancel := context.WithTimeout(context.Background(), renameWait)
+	defer cancel()
+	for _, m := range segment.moves {
+		if m.underWay != nil {
+			select {
+			case <-m.underWay:
+			case <-ctx.Done():
+			}
+		}
+	}
+	l.mu.Lock()
+	segment.isSettling = true
+	l.mu.Unlock()
+	segment.renames.Wait()
+}
+
+// syncFolder makes some files of one folder durable. A file that fails or is out of sight while its
+// folder is sound is given up, and its owner is told, so that one bad file keeps no other in the log.
+func (l *copyLog) syncFolder(folder string, moves []*Move) error {
+	failures := make([]error, len(moves))
+	if len(moves) <= maxSyncedSingly || !l.disk.syncFileSystem(folder) {
+		var syncs errgroup.Group
+		syncs.SetLimit(maxFileSyncs / 2) // which leaves some for the log
+		for i, m := range moves {
+			syncs.Go(func() error {
+				failures[i] = l.disk.syncFile(m.To)
+				return nil
+			})
+		}
+		_ = syncs.Wait() // none fails
+	}
+	if err := unlessMissing(l.disk.SyncDir(folder)); err != nil {
+		return err
+	}
+	for i, err := range failures {
+		if err == nil {
+			continue
+		}
+		if !isFinal(err) {
+			return err
+		}
+		l.faults.note(unlessMissing(err))
+		if m := moves[i]; m.OnUnsynced != nil && m.isRenamedUnsynced.Load() {
+			m.OnUnsynced()
+		}
+	}
+	return nil
+}
+
+// isFinal reports whether an error lies in one file, and would not pass with room, time or a remount.
+func isFinal(err error) bool {
+	return durable.FileAtFault(err) && !errors.Is(err, ErrDisplaced) && !errors.Is(err, ErrStalled) && !durable.IsUnwritable(err)
+}
+
+func unlessMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (l *copyLog) forget(segment *logSegment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = slices.DeleteFunc(l.ended, func(s *logSegment) bool { return s == segment })
+	for _, m := range segment.moves {
+		l.bytes -= m.logBytes()
+		for _, path := range []string{m.From, m.To} {
+			l.holds[path]--
+			if l.holds[path] == 0 {
+				delete(l.holds, path)
+			}
+		}
+	}
+}
+
+// tidy tries again whatever a settling has left undone.
+func (l *copyLog) tidy() error {
+	l.mu.Lock()
+	isUndone := l.active == nil || len(l.ended) > 0
+	l.mu.Unlock()
+	if !isUndone {
+		return nil
+	}
+	return l.settle()
+}
+
+// SyncFile makes a file and its name durable.
+func SyncFile(disk Disk, name string) error {
+	w := Watch(disk)
+	return errors.Join(w.syncFile(name), w.SyncDir(path.Dir(name)))
+}
+
+func (w *Watchdog) syncFile(path string) error {
+	file, err := w.openToWrite(path, w.Disk.Open)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// syncFileSystem syncs the whole file system that has a folder, and reports whether it has.
+// It is not timed, since other programs may have left any amount to write.
+func (w *Watchdog) syncFileSystem(folder string) bool {
+	return w.local != nil && w.local.syncFileSystem(folder)
+}
