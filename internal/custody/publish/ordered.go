@@ -42,19 +42,19 @@ func (u *upload) dispatch(holders []roster.Member) {
 	if u.cost != nil && len(holders) > 0 {
 		u.label = u.cfg.Orders.Dispatch(u.draft, u.intent, u.body.hashes, u.undispatched, holders)
 	}
-	if u.label != nil && u.draft.Size <= onePieceBytes {
+	if u.draft.Size <= ownChunks*object.ChunkBytes || u.label != nil && u.draft.Size <= onePieceBytes {
 		u.onePiece = slices.Concat(u.undispatched...)
 	}
 	u.undispatched = nil
 }
 
-// fill gets a whole body to one box, and has it sealed. Readers are about to ask for an ordered one, so its seal goes with its bytes,
-// and not a round trip after them.
+// fill gets a whole body to one box, and has it sealed. If the body is no more than any transfer may have on its way, or readers
+// are about to ask for it, its seal goes with its bytes, and not a round trip after them.
 func (u *upload) fill(ctx context.Context, to roster.Member, from source) error {
-	if u.onePiece != nil {
-		return u.send(ctx, to.Box, u.sealPiece(u.onePiece))
+	if u.onePiece == nil {
+		return u.copyTo(ctx, to, from)
 	}
-	return u.copyTo(ctx, to, from)
+	return u.send(ctx, to.Box, u.sealPiece(u.onePiece))
 }
 
 // labelFor is a piece's Label. A holder at home gets none, since the publisher feeds its own site.

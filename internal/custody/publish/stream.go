@@ -115,13 +115,6 @@ func (u *upload) fanOut(ctx context.Context, holders []roster.Member, opening *o
 
 // copyTo sends a whole body to one box, and seals it.
 func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) error {
-	if u.draft.Chunks() == 1 {
-		chunk, err := from(ctx, 0)
-		if err != nil {
-			return err
-		}
-		return u.send(ctx, to.Box, u.sealPiece(chunk))
-	}
 	u.load.add(u.draft.Size)
 	sends, windowCtx := errgroup.WithContext(ctx)
 	window := u.newWindow(sends)

@@ -55,7 +55,7 @@ type upload struct {
 	// undispatched is a whole body, until its first holders are chosen. If it has been ordered, it then gets a label.
 	undispatched [][]byte
 	label        []byte
-	// onePiece is all of an ordered body, if one message can carry it.
+	// onePiece is all of a body that one message carries.
 	onePiece []byte
 
 	mu       sync.Mutex
