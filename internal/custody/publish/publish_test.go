@@ -152,7 +152,7 @@ func onPiece(n *custodytest.Network, number int64, fault func(roster.Box)) {
 
 func TestAHolderThatDiesOrStallsIsReplaced(t *testing.T) {
 	const firstSeal = 3*(streamed/object.ChunkBytes+1) + 1
-	for _, c := range []struct{ size, piece int }{{1000, 1}, {300_000, 8}, {streamed, 1}, {streamed, 100}, {streamed, firstSeal}} {
+	for _, c := range []struct{ size, piece int }{{1000, 1}, {300_000, 1}, {1_000_000, 8}, {streamed, 1}, {streamed, 100}, {streamed, firstSeal}} {
 		for _, fault := range []string{"dies", "stalls"} {
 			t.Run(fmt.Sprintf("it %s at piece %d of %d bytes", fault, c.piece, c.size), func(t *testing.T) {
 				scenario(t, 4, 1, roomy, func(t *testing.T, n *custodytest.Network) {

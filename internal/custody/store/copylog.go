@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -161,19 +162,19 @@ func (l *copyLog) beginRename(segment *logSegment) bool {
 
 // letGo returns once the log has nothing of these paths. A nil log has nothing.
 func (l *copyLog) letGo(paths ...string) error {
-	if l == nil {
+	if l == nil || !l.holdsAny(paths) {
 		return nil
 	}
-	isHeld := false
+	if err := l.settle(); err != nil && l.holdsAny(paths) {
+		return err
+	}
+	return nil
+}
+
+func (l *copyLog) holdsAny(paths []string) bool {
 	l.mu.Lock()
-	for _, path := range paths {
-		isHeld = isHeld || l.holds[path] > 0
-	}
-	l.mu.Unlock()
-	if !isHeld {
-		return nil
-	}
-	return l.settle()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(paths, func(path string) bool { return l.holds[path] > 0 })
 }
 
 // beginSegment makes an empty segment ahead of need, so that no copy waits for its folder's sync.

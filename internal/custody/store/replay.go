@@ -12,9 +12,6 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// restoredPath is where a file is written before it is put back.
-const restoredPath = stagingDir + "/restored"
-
 // LoggedCopies yields the path and the bytes of each copy in a segment of the log. After a power
 // cut these are on the disk as surely as its plain files are.
 func LoggedCopies(segment []byte) iter.Seq2[string, []byte] {
@@ -105,20 +102,15 @@ func (l *copyLog) restore(c loggedCopy) error {
 	default:
 		l.faults.note(unlessMissing(err))
 	}
-	out, err := l.disk.Create(restoredPath)
+	out, err := l.disk.Create(c.Path) // in place, which needs no room: the log stays until the file is synced
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
+		return nil // no power cut takes or makes a folder, so this is a wipe or damage, and stays so
+	}
 	if err != nil {
 		return err
 	}
-	defer l.disk.Remove(restoredPath) // if it is still there
 	_, err = out.WriteAt(c.Bytes, 0)
-	if err := errors.Join(err, out.Close()); err != nil {
-		return err
-	}
-	err = unlessMissing(l.disk.rename(restoredPath, c.Path)) // no power cut takes a folder, so it was wiped, and stays so
-	if isFinal(l.faults.note(err)) {
-		return nil
-	}
-	return err
+	return errors.Join(err, out.Close())
 }
 
 // isUnwritten reports whether a file differs from some bytes only by what was never written to it.
