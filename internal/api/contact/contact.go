@@ -18,6 +18,8 @@ const (
 	ShortestOutage = 500 * time.Millisecond
 	// askAfter is the silence after which a box with requests in hand asks for a sign of life.
 	askAfter = 100 * time.Millisecond
+	// askAmidNewsAfter is how long a box that proposes goes without an answer before it asks, however much news comes.
+	askAmidNewsAfter = time.Second
 	// answerTrips is how many of the longest round trips to a voter that sign may take. It needs two.
 	answerTrips = 4
 	// unaskedSilence is allowed on top when the box has not asked. The leader renews its lease every second.
@@ -112,13 +114,20 @@ func (w *Watch) ask(ctx context.Context) {
 			case <-w.wanted:
 			case <-ctx.Done():
 			}
-		case silence < askAfter:
+		case silence < askAfter && !w.needsAnswer():
 			sleep.For(ctx, askAfter-silence)
 		default:
 			w.note(w.cfg.Confirm(ctx))
 			sleep.For(ctx, askAfter)
 		}
 	}
+}
+
+// needsAnswer reports whether to ask though news comes. A box that didn't would take the lack of an answer for a cut.
+func (w *Watch) needsAnswer() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.cfg.Proposes && (w.isOut || time.Since(w.lastAnswer) >= askAmidNewsAfter)
 }
 
 // Attend says that a request which may change something is in hand, until done is called.

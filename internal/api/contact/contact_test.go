@@ -119,3 +119,30 @@ func TestARequestThatIsOnlySlowHasNoLimitHoweverFarTheVotersAre(t *testing.T) {
 		})
 	}
 }
+
+func TestABoxThatProposesToABusyLedgerFindsNoOutageUnlessItsQuestionsGoUnanswered(t *testing.T) {
+	for _, isAnswered := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			var position atomic.Uint64
+			var moved replica.Signal
+			w := New(Config{
+				Progress:  func() (object.Version, time.Time) { return object.Version(position.Load()), time.Time{} },
+				Confirm:   func(ctx context.Context) bool { return sleep.For(ctx, 40*time.Millisecond) && isAnswered },
+				Proposes:  true,
+				Changed:   moved.Next,
+				RoundTrip: func() time.Duration { return 20 * time.Millisecond },
+			})
+			go w.Run(t.Context())
+			heard := time.Now()
+			defer w.Attend()()
+			for range 500 {
+				time.Sleep(20 * time.Millisecond)
+				position.Add(1)
+				moved.Raise()
+			}
+			if limit := w.Limit(heard, 500); (limit == 500) != isAnswered {
+				t.Errorf("its questions are answered: %v; its limit is %d", isAnswered, limit)
+			}
+		})
+	}
+}
