@@ -160,6 +160,13 @@ func (l *load) add(bytes int64) {
 	}
 }
 
+// hasLinkToSpare reports whether the link has lately kept up, and no upload like this one waits for it.
+func (l *load) hasLinkToSpare() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Since(l.behindAt) >= behindFor && len(l.classOf(l.weight).waiting) == 0
+}
+
 // leave undoes enter.
 func (l *load) leave() {
 	l.mu.Lock()

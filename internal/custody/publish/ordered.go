@@ -42,14 +42,15 @@ func (u *upload) dispatch(holders []roster.Member) {
 	if u.cost != nil && len(holders) > 0 {
 		u.label = u.cfg.Orders.Dispatch(u.draft, u.intent, u.body.hashes, u.undispatched, holders)
 	}
-	if u.draft.Size <= ownChunks*object.ChunkBytes || u.label != nil && u.draft.Size <= onePieceBytes {
+	isShort := u.draft.Size <= object.ChunkBytes || u.draft.Size <= ownChunks*object.ChunkBytes && u.load.hasLinkToSpare()
+	if isShort || u.label != nil && u.draft.Size <= onePieceBytes {
 		u.onePiece = slices.Concat(u.undispatched...)
 	}
 	u.undispatched = nil
 }
 
-// fill gets a whole body to one box, and has it sealed. If the body is no more than any transfer may have on its way, or readers
-// are about to ask for it, its seal goes with its bytes, and not a round trip after them.
+// fill gets a whole body to one box, and has it sealed. If the body is short, or readers are about to ask for it, its seal
+// goes with its bytes, and not a round trip after them. On a full link chunks are better: they take turns, and show its rate sooner.
 func (u *upload) fill(ctx context.Context, to roster.Member, from source) error {
 	if u.onePiece == nil {
 		return u.copyTo(ctx, to, from)
