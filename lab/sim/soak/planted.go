@@ -19,7 +19,22 @@ var bugs = []bug{
 	{
 		name:    "seal-without-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/stage.go", old: "err := f.disk.SyncDir(c.dir())", new: "var err error"},
+		patch:   patch{file: "$INTERNAL/custody/store/move.go", old: "return m.disk.SyncDir(m.folder)", new: "return nil"},
+	},
+	{
+		name:    "log-without-sync",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/custody/store/copylog.go", old: "err = segment.out.Sync()", new: "err = nil"},
+	},
+	{
+		name:    "settle-without-sync",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/custody/store/settle.go", old: "failures[i] = l.disk.syncFile(m.To)", new: "_, _ = i, m"},
+	},
+	{
+		name:    "start-without-replay",
+		checker: "saved",
+		patch:   patch{file: "$INTERNAL/custody/store/replay.go", old: "failure := l.restore(c);", new: "failure := error(nil);"},
 	},
 	{
 		name:    "two-copies-will-do",
