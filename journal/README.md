@@ -90,6 +90,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [announcements](announcements.md): eight ways in which a box missed an unnamed copy or made too many, and an exchange that remembers nothing
 - [named-holders](named-holders.md): the ledger says where every floor copy is, and a claim counts for nothing. **Replaced** by copysets.
 - [publish-chain](publish-chain.md): a large upload crosses its uplink once
+- [three-syncs](three-syncs.md): one log for small copies, entries that are passed on before their sync, and spread expiries
 - [slow-holders](slow-holders.md): publishes and repairs go round lossy boxes
 - [sick-disks](sick-disks.md): errors of every kind, and full and read-only file systems
 - [abandoned-uploads](abandoned-uploads.md): bytes that stayed too long

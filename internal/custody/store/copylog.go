@@ -70,6 +70,8 @@ type copyLog struct {
 	ended  []*logSegment
 	// holds counts the logged copies that have each path, as their staged name or their final one.
 	holds map[string]int
+	// late has the paths of the floor copies that the start could not restore, until the Floor has taken them in.
+	late []string
 	// bytes is what the log has, and has promised to take.
 	bytes int64
 	// timer is set from the first append until a settling begins.

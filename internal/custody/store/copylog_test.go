@@ -232,18 +232,25 @@ func TestAFileThatFailsItsSyncIsCondemnedAndKeepsNoOtherInTheLog(t *testing.T) {
 	})
 }
 
-func TestAStartOnADiskThatTakesNoWritesKeepsTheLogForALaterOne(t *testing.T) {
+func TestACopyThatAStartCouldNotRestoreCountsOnceTheDiskTakesWrites(t *testing.T) {
 	for _, refusal := range []error{syscall.EROFS, syscall.ENOSPC, syscall.EIO} {
-		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
-			rec, _ := mustSave(t, floor, 1, 1000)
-			disk.LosePower(false)
-			disk.RefuseChanges(refusal)
-			floor = open(t, disk.Mount(), 1<<30)
-			disk.RefuseChanges(nil)
-			floor.Tidy()
-			disk.LosePower(false)
-			must(t, open(t, disk.Mount(), 1<<30).Verify(rec))
-		})
+		for _, keepNames := range []bool{false, true} {
+			withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+				rec, _ := mustSave(t, floor, 1, 1000)
+				disk.LosePower(keepNames)
+				disk.RefuseChanges(refusal)
+				floor = open(t, disk.Mount(), 1<<30)
+				floor.Tidy()
+				disk.RefuseChanges(nil)
+				floor.Tidy()
+				must(t, floor.Verify(rec))
+				if disk.Used() != floor.Usage().Floor {
+					t.Errorf("%d bytes are used, and %d reserved", disk.Used(), floor.Usage().Floor)
+				}
+				disk.LosePower(false)
+				must(t, open(t, disk.Mount(), 1<<30).Verify(rec))
+			})
+		}
 	}
 }
 

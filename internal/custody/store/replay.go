@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"path"
 	"slices"
 	"syscall"
 
@@ -62,7 +63,12 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 			l.bytes += m.logBytes()
 			sidecars = append(sidecars, c.sidecar)
 		}
-		l.faults.note(l.restoreAll(segment)) // each settling tries again
+		l.faults.note(l.restoreAll(segment))
+		// Each settling tries the floor copies again. A kept copy is left to its trusted holder, who fetches what it lacks.
+		segment.unrestored = slices.DeleteFunc(segment.unrestored, func(c loggedCopy) bool { return !isFloorPath(c.Path) })
+		for _, c := range segment.unrestored {
+			l.late = append(l.late, c.Path)
+		}
 		l.ended = append(l.ended, segment)
 	}
 	return sidecars, nil
@@ -75,6 +81,45 @@ func (f *Floor) restoreSidecars(logged []sidecar) error {
 		return nil
 	}
 	return f.sidecars.put(logged...)
+}
+
+func isFloorPath(name string) bool { return path.Dir(name) == floorDir || path.Dir(name) == encodedDir }
+
+// admitLate takes in the floor copies that the start could not restore, once the log has done with them.
+func (f *Floor) admitLate() {
+	for _, name := range f.copyLog.takeLate() {
+		label, isLabel := parseLabel(path.Base(name))
+		if isLabel && f.admitRestored(label, name) {
+			f.announce(label)
+		}
+	}
+}
+
+func (f *Floor) admitRestored(label Label, name string) (isNew bool) {
+	defer f.locks.lock(label.Upload)()
+	found := f.disk.sight(name)
+	c := f.find(label.Upload)
+	switch {
+	case errors.Is(found.err, fs.ErrNotExist):
+	case c.exists() && c.path() == name: // it was torn at the start
+		f.recharge(c, c.charged(), f.footprintOf(found))
+	case !slices.ContainsFunc(f.twinsOf(label.Upload), func(twin file) bool { return twin.path() == name }):
+		f.admit(label, found, false)
+		return true
+	}
+	return false
+}
+
+func (l *copyLog) takeLate() (done []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.late = slices.DeleteFunc(l.late, func(name string) bool {
+		if l.holds[name] == 0 {
+			done = append(done, name)
+		}
+		return l.holds[name] == 0
+	})
+	return done
 }
 
 // restoreAll keeps in the segment the copies that may be restored later, as when the disk has room again.

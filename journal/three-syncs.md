@@ -1,0 +1,94 @@
+# A publish in three syncs
+
+**Problem.** A publish waited for five syncs in turn, and its reader for nine, with two more for each level of the tree. At 1,000 expiring publishes a second,
+the tail came every 10 s. Ten boxes on one disk took 1,500 a second.
+
+Syncs are counted by the slope of a lone publish's wait, as `strace` adds 100 ms to every sync of ten real boxes. Round trips are counted likewise, on their cables.
+
+| the chain, before | to the 201 | to a reader at a voter's site-mate |
+| --- | --- | --- |
+| round trip: bytes to three holders | the file and its sidecar; the folder | the same |
+| round trip: the proposal, and Raft's vote | the seat | the same |
+| round trip: the signed head | the log; `progress` | the voter's two, and then the reader's box's two |
+| | | the demand copy; its folder |
+
+| step, each on top of the last | syncs to the 201 | to a reader |
+| --- | --: | --: |
+| before | 5.0, 5.1 | 9.3, 10.0 |
+| entries passed on before their sync, and `progress` beside the log | 4.0, 3.9 | 6.1, 5.8 |
+| one log for small copies | 2.7, 3.0 | 5.0, 5.0 |
+| demand copies in one pack (another change) | 3.1, 3.0 | 4.0, 4.1 |
+
+The two figures are of a publish at the leader, and at another trusted box.
+
+## `progress`
+
+It shows a disk to be old, so it must cover all that a box has shown. It was synced after the log, or a power cut could make a sound disk look old.
+
+| option | |
+| --- | --- |
+| Record it ahead, as a lease. | A box that lost power would be short of its lease, and so refuse reads in a cut, and all voters would doubt their disks at once. |
+| Sync the two side by side, and forgive the last run after a reboot. | That is [a mended bug](bugs/k16-power-cut-and-old-disk-forget-a-deletion.md) again: a cut between the syncs, and a disk that is one run old, leave the same two files. |
+| **Side by side, with the run itself in `progress`.** | Built. Those two cases now need no telling apart, since a start gives the log the run. |
+
+A run of over 7.5 KB still takes two syncs in turn. That is a batch or a catch-up, which nobody awaits, and it would double a quiet box's writing.
+
+## Passing entries on
+
+A committed, signed entry is true whatever becomes of this box's disk. Only its revocations matter: the asker may be the box that is revoked. So a run goes early only if all its entries are routine.
+
+At first every poll was answered early. A batch then left before the beat that had come with it, and that took a second answer: 3.1 polls a second, for a limit of 3.
+Now only a poll that asks for no batch, or for that series, is.
+
+## One log for small copies
+
+A copy of up to 128 KiB is appended to a log, whose sync is shared, and then renamed into `floor/` or `kept/` unsynced. Two seconds later its file is synced, and the log is emptied.
+
+| question | chosen | not chosen |
+| --- | --- | --- |
+| How does a removal outlast a replay? | The log is settled first, in the one place that every rename and removal passes. Few files go within 2 s. | A tombstone. It needs room and a sync of its own, and on a full disk the settling as well. |
+| When is the log replayed? | At every start. | Only in a new boot. A volume can lose its writes and be mounted again in the same one, and a wrong guess loses data. |
+| What of a wipe, or of rot? | A folder that has gone stays so. A file that differs by more than missing bytes is mended, and counts against the disk. | To leave such a file. Some file systems show old blocks after a cut, and all three copies may have had the same cut. |
+| How are the files synced? | One by one up to 64, and by `syncfs` beyond. | Always one by one: see below. |
+
+So a single file that is deleted by hand, within 2 s of its publish and of a kill, is back after the start. Nothing tells that from a power cut.
+
+Ten boxes on one ext4, on 16 cores of a quiet 32-core machine, with 1,000 publishes of 1,000 bytes under way. The builds ran in turn. The host was busy in the third round, and for part of the second.
+
+| | most a second | written at a trusted box, for each of 500 a second |
+| --- | --- | --- |
+| before | 1,506, 1,518, 1,231 | 7.0, 7.2, 7.0 KB |
+| the log, and each file synced by itself | 2,211, 1,404, 1,223 | 8.1, 7.8, 6.8 KB |
+| **the log, and `syncfs`** | 3,027, 2,517, 1,674 | 9.4, 10.4, 9.1 KB |
+
+On a disk that other programs were writing to heavily, one run was worse than before: 1,229 a second against 1,700. Those two runs were minutes apart, so the disk's load differed.
+
+What went wrong on the way:
+
+- A settling ended its segment just after an append, before those copies had their names. They fell back to their own syncs, and then waited for the settling. With syncs of 4 s that was every copy. It now waits 100 ms for them.
+- A file that was out of sight at its settling was dropped from the log unsynced, and counted again once it was back. It is now condemned until it has been read and synced.
+- A start first wrote each file beside its place. The simulation found that this went over `--disk-mb`, in one seed of 400. It now writes in place.
+- On a disk that failed every write, a start gave the copies up. It now keeps their segment, and restores them when it can. The simulation then found that the budget did not count those.
+
+`lab/powerloss` has a test that cuts the power of six real boxes under load, each on an ext4 of its own. Each cut took the plain files of 30 to 93 acknowledged versions below their floor, and each start put them all back.
+It fails if the log's sync is left out. The simulation has that omission planted, and two others.
+
+## Expiries
+
+A tick's expiries were committed at 40,000 names a second. Each erasure moves a file or two to the trash, with a note, so every box stalled together. The leader now paces its entries over 4 s, by how many the last tick took.
+No entry does anything new. The whole tick would be smoother, but a tick may find a name 25 s late, and the promise is 30.
+
+| 1,000 a second, with a 10 s expiry, on eight cores; one run each | before | after, with the changes above |
+| --- | --: | --: |
+| feeds served within 300 ms | 756 of 800 | 797 of 800 |
+| the publishes' p99, and that of the worst 5 s | 356, 493 ms | 232, 309 ms |
+
+## The seal with the bytes
+
+A body of two to eight chunks went as chunks, and its seal a round trip later. It now goes as one message. At first that was so on any link, and behind 4 Mbit/s up to 9 of 20 uploads
+then took too long. So it is done only while the link keeps up.
+
+## A false outage
+
+The leader refused 22 of 180 writes of one name, with no other writer. A box that proposes takes 3.5 s with no answer from the leader for a cut. But it asked only after 100 ms of silence, and a busy ledger has none.
+So every busy publisher found an outage every 3.5 s. It now asks each second in any case.
