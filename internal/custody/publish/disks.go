@@ -29,6 +29,8 @@ const (
 type disks struct {
 	mu     sync.Mutex
 	floors map[roster.Box]int64
+	// receiptUnixMs is when each box's figure came from a receipt, if that was since the catalogue was read.
+	receiptUnixMs map[roster.Box]int64
 	// total is the room that all floor copies take, by the catalogue alone. isStale is set when copysets have changed since it was read.
 	total   int64
 	isStale bool
@@ -49,7 +51,10 @@ func (d *disks) observe(c ledger.Change) {
 	d.isStale = d.isStale || c.Reset || len(c.Reassigned) > 0
 	d.total += custody.FloorBoxes * bytes
 	for _, box := range c.Record.Holders {
-		d.floors[box] = max(0, d.floors[box]+bytes)
+		// News comes in batches, so a receipt may have counted the copy already. A wrong clock only skews an estimate.
+		if c.Erased || c.Record.PublishedUnixMs >= d.receiptUnixMs[box] {
+			d.floors[box] = max(0, d.floors[box]+bytes)
+		}
 	}
 }
 
@@ -81,6 +86,7 @@ func (d *disks) refresh(l Ledger) {
 	defer d.mu.Unlock()
 	d.roomOfLiving = roomOfLiving
 	d.floors = floors
+	clear(d.receiptUnixMs)
 	d.total = total
 }
 
@@ -128,6 +134,7 @@ func (d *disks) correct(box roster.Box, r receipt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.floors[box] = min(max(r.FloorBytes, 0), most)
+	d.receiptUnixMs[box] = time.Now().UnixMilli()
 	delete(d.faults, box)
 	if r.Fault != "" {
 		d.faults[box] = time.Now()

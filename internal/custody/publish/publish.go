@@ -63,7 +63,8 @@ type Publisher struct {
 
 // New makes a Publisher. Call it before the network and the ledger run.
 func New(cfg Config) *Publisher {
-	p := &Publisher{cfg: cfg, disks: disks{floors: map[roster.Box]int64{}, faults: map[roster.Box]time.Time{}}, aborts: make(chan struct{}, maxAborts)}
+	p := &Publisher{cfg: cfg, aborts: make(chan struct{}, maxAborts)}
+	p.disks = disks{floors: map[roster.Box]int64{}, receiptUnixMs: map[roster.Box]int64{}, faults: map[roster.Box]time.Time{}}
 	p.spareChunks = make(chan struct{}, spareChunks)
 	p.families.progress.Store(rand.Uint64()) // so that a restart does not go back to the same copysets
 	cfg.Ledger.Watch(p.disks.observe)
