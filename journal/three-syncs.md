@@ -68,7 +68,9 @@ What went wrong on the way:
 - A settling ended its segment just after an append, before those copies had their names. They fell back to their own syncs, and then waited for the settling. With syncs of 4 s that was every copy. It now waits 100 ms for them.
 - A file that was out of sight at its settling was dropped from the log unsynced, and counted again once it was back. It is now condemned until it has been read and synced.
 - A start first wrote each file beside its place. The simulation found that this went over `--disk-mb`, in one seed of 400. It now writes in place.
-- On a disk that failed every write, a start gave the copies up. It now keeps their segment, and restores them when it can. The simulation then found that the budget did not count those.
+- On a disk that failed every write, a start gave the copies up. Restoring them later was not enough: the simulation found that the budget missed them, and that a read-only box refused them in a cut.
+  They are now read from the log meanwhile.
+- A link to itself in a file's place failed its restoring for ever, and so kept its segment's files from repair. The fault check found that. A file that fails on a disk that works is now given up.
 
 `lab/powerloss` has a test that cuts the power of six real boxes under load, each on an ext4 of its own. Each cut took the plain files of 30 to 93 acknowledged versions below their floor, and each start put them all back.
 It fails if the log's sync is left out. The simulation has that omission planted, and two others.

@@ -51,9 +51,6 @@ type logSegment struct {
 	// These are guarded by copyLog.mu.
 	isSettling bool
 	moves      []*Move
-
-	// unrestored are copies that a start could not yet put back. Only a settling uses it after that.
-	unrestored []loggedCopy
 }
 
 type copyLog struct {
@@ -63,6 +60,9 @@ type copyLog struct {
 	syncSidecars func() error
 	writers      *group[*Move]
 	settlers     *group[struct{}]
+	// unrestored has the bytes of each floor copy that the start could not put back, by its path.
+	// Reads are answered from there until a settling can.
+	unrestored sync.Map
 
 	mu sync.Mutex // never held across I/O
 	// active changes only in the writers' turn. It is nil if none could be begun.
@@ -70,8 +70,6 @@ type copyLog struct {
 	ended  []*logSegment
 	// holds counts the logged copies that have each path, as their staged name or their final one.
 	holds map[string]int
-	// late has the paths of the floor copies that the start could not restore, until the Floor has taken them in.
-	late []string
 	// bytes is what the log has, and has promised to take.
 	bytes int64
 	// timer is set from the first append until a settling begins.
@@ -80,8 +78,15 @@ type copyLog struct {
 
 var errLogClosed = errors.New("the log of small copies takes none just now")
 
-func newCopyLog(disk *Watchdog, faults *faults) *copyLog {
-	return &copyLog{disk: disk, faults: faults, writers: newGroup[*Move](), settlers: newGroup[struct{}](), holds: map[string]int{}}
+func newCopyLog(disk *Watchdog, faults *faults, syncSidecars func() error) *copyLog {
+	return &copyLog{
+		disk:         disk,
+		faults:       faults,
+		syncSidecars: syncSidecars,
+		writers:      newGroup[*Move](),
+		settlers:     newGroup[struct{}](),
+		holds:        map[string]int{},
+	}
 }
 
 // reserve reports whether the log has room for a copy, and if so takes that.

@@ -200,6 +200,27 @@ func TestAStartDoesNotUndoAWipeOfTheFloor(t *testing.T) {
 	})
 }
 
+func TestSomethingElseInALoggedFilesPlaceKeepsNeitherItsRepairNorItsRemovalWaiting(t *testing.T) {
+	for _, spoil := range []func(string) error{
+		func(path string) error { return os.Symlink(path, path) },
+		func(path string) error { return os.Mkdir(path, 0o755) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			rec, content := mustSave(t, open(t, storetest.Dir(t, dir), 1<<20), 1, 1000)
+			files, _ := filepath.Glob(dir + "/floor/*")
+			must(t, errors.Join(os.Remove(files[0]), spoil(files[0])))
+			floor := open(t, storetest.Dir(t, dir), 1<<20)
+			if floor.Verify(rec) == nil {
+				t.Error("the damage is hidden")
+			}
+			must(t, save(floor, rec, content))
+			must(t, floor.Verify(rec))
+			must(t, floor.Remove(rec.Upload))
+		})
+	}
+}
+
 func TestRotThatAStartMendsCountsAgainstTheDisk(t *testing.T) {
 	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
 		rec, _ := mustSave(t, floor, 1, 1000)
@@ -232,15 +253,18 @@ func TestAFileThatFailsItsSyncIsCondemnedAndKeepsNoOtherInTheLog(t *testing.T) {
 	})
 }
 
-func TestACopyThatAStartCouldNotRestoreCountsOnceTheDiskTakesWrites(t *testing.T) {
+func TestACopyThatAStartCouldNotRestoreIsReadFromTheLogUntilTheDiskTakesWrites(t *testing.T) {
 	for _, refusal := range []error{syscall.EROFS, syscall.ENOSPC, syscall.EIO} {
 		for _, keepNames := range []bool{false, true} {
 			withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
-				rec, _ := mustSave(t, floor, 1, 1000)
+				rec, content := mustSave(t, floor, 1, 1000)
 				disk.LosePower(keepNames)
 				disk.RefuseChanges(refusal)
 				floor = open(t, disk.Mount(), 1<<30)
 				floor.Tidy()
+				if chunk, err := floor.Chunk(rec, 0); !bytes.Equal(chunk, content) {
+					t.Errorf("on a disk that gives %v, a read gives %v", refusal, err)
+				}
 				disk.RefuseChanges(nil)
 				floor.Tidy()
 				must(t, floor.Verify(rec))

@@ -74,7 +74,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 		onSeal:    func(Label) {},
 	}
 	f.clearStaging()
-	f.copyLog = newCopyLog(f.disk, &f.faults)
+	f.copyLog = newCopyLog(f.disk, &f.faults, func() error { return f.sidecars.sync() })
 	f.disk.copyLog.Store(nil)
 	logged, err := f.copyLog.replay()
 	if err != nil {
@@ -83,13 +83,13 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	if err := errors.Join(f.load(floorDir), f.load(encodedDir)); err != nil {
 		return nil, fmt.Errorf("open the floor copies: %w", err)
 	}
+	f.disk.copyLog.Store(f.copyLog)
+	f.admitUnrestored()
 	_, err = ListAtStart(f.disk, SidecarDir)
 	f.faults.note(err)
 	f.sidecars, err = openSidecars(f.disk, f.index)
 	f.faults.note(err)
 	f.faults.note(f.restoreSidecars(logged))
-	f.copyLog.syncSidecars = f.sidecars.sync
-	f.disk.copyLog.Store(f.copyLog)
 	_ = f.Settle() // Tidy tries again
 	f.faults.note(f.takeInFormerFolders())
 	return f, nil

@@ -56,18 +56,15 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 			return nil, err
 		}
 		l.faults.note(err)
-		segment.unrestored = parseSegment(data)
-		for _, c := range segment.unrestored {
+		for _, c := range parseSegment(data) {
 			m := &Move{StagedCopy: StagedCopy{From: c.Path, To: c.Path, Size: int64(len(c.Bytes))}}
 			l.holdLocked(segment, m)
 			l.bytes += m.logBytes()
 			sidecars = append(sidecars, c.sidecar)
-		}
-		l.faults.note(l.restoreAll(segment))
-		// Each settling tries the floor copies again. A kept copy is left to its trusted holder, who fetches what it lacks.
-		segment.unrestored = slices.DeleteFunc(segment.unrestored, func(c loggedCopy) bool { return !isFloorPath(c.Path) })
-		for _, c := range segment.unrestored {
-			l.late = append(l.late, c.Path)
+			// A kept copy that can't be restored is left to its trusted holder, who fetches what it lacks.
+			if !l.isWhole(c) && l.faults.note(l.restore(c.Path, c.Bytes)) != nil && isFloorPath(c.Path) {
+				l.unrestored.Store(c.Path, c.Bytes)
+			}
 		}
 		l.ended = append(l.ended, segment)
 	}
@@ -85,76 +82,80 @@ func (f *Floor) restoreSidecars(logged []sidecar) error {
 
 func isFloorPath(name string) bool { return path.Dir(name) == floorDir || path.Dir(name) == encodedDir }
 
-// admitLate takes in the floor copies that the start could not restore, once the log has done with them.
-func (f *Floor) admitLate() {
-	for _, name := range f.copyLog.takeLate() {
-		label, isLabel := parseLabel(path.Base(name))
-		if isLabel && f.admitRestored(label, name) {
-			f.announce(label)
+// admitUnrestored takes in the floor copies that are only in the log, as on a disk that has come back read-only.
+func (f *Floor) admitUnrestored() {
+	for name := range f.copyLog.unrestored.Range {
+		label, isLabel := parseLabel(path.Base(name.(string)))
+		found := f.disk.sight(name.(string))
+		if c := f.find(label.Upload); c.exists() && c.path() == name { // its file is torn
+			f.recharge(c, c.charged(), f.footprintOf(found))
+		} else if isLabel {
+			f.admit(label, found, false)
 		}
 	}
 }
 
-func (f *Floor) admitRestored(label Label, name string) (isNew bool) {
-	defer f.locks.lock(label.Upload)()
-	found := f.disk.sight(name)
-	c := f.find(label.Upload)
-	switch {
-	case errors.Is(found.err, fs.ErrNotExist):
-	case c.exists() && c.path() == name: // it was torn at the start
-		f.recharge(c, c.charged(), f.footprintOf(found))
-	case !slices.ContainsFunc(f.twinsOf(label.Upload), func(twin file) bool { return twin.path() == name }):
-		f.admit(label, found, false)
-		return true
+// standIn gives the bytes of a file that has yet to be restored. A nil log has none.
+func (l *copyLog) standIn(name string) (content []byte, isUnrestored bool) {
+	if l == nil {
+		return nil, false
 	}
-	return false
+	value, isUnrestored := l.unrestored.Load(name)
+	content, _ = value.([]byte)
+	return content, isUnrestored
 }
 
-func (l *copyLog) takeLate() (done []string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.late = slices.DeleteFunc(l.late, func(name string) bool {
-		if l.holds[name] == 0 {
-			done = append(done, name)
+// restoreLate tries again the files of a segment that the start could not restore.
+func (l *copyLog) restoreLate(segment *logSegment) error {
+	for _, m := range segment.moves {
+		content, isUnrestored := l.standIn(m.To)
+		if !isUnrestored {
+			continue
 		}
-		return l.holds[name] == 0
-	})
-	return done
-}
-
-// restoreAll keeps in the segment the copies that may be restored later, as when the disk has room again.
-func (l *copyLog) restoreAll(segment *logSegment) (err error) {
-	var left []loggedCopy
-	for _, c := range segment.unrestored {
-		if failure := l.restore(c); failure != nil {
-			left = append(left, c)
-			err = failure
+		if err := l.restore(m.To, content); err != nil {
+			return err
 		}
+		l.unrestored.Delete(m.To)
 	}
-	segment.unrestored = left
-	return err
+	return nil
 }
 
-// restore makes a file what the log says, and fails only if a later try may do better.
-// Damage that no lost write explains counts against the disk.
-func (l *copyLog) restore(c loggedCopy) error {
+// isWhole reports whether a file is what the log says. Damage that no lost write explains counts against the disk.
+func (l *copyLog) isWhole(c loggedCopy) bool {
 	found, err := readSalvaging(l.disk, c.Path, int64(len(c.Bytes))+1)
-	switch {
-	case err == nil && bytes.Equal(found, c.Bytes):
-		return nil
-	case err == nil && !isUnwritten(found, c.Bytes):
-		l.faults.note(fmt.Errorf("%s was corrupt, and has been written again", c.Path))
-	default:
+	if err != nil {
 		l.faults.note(unlessMissing(err))
+		return false
 	}
-	out, err := l.disk.Create(c.Path) // in place, which needs no room: the log stays until the file is synced
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
-		return nil // no power cut takes or makes a folder, so this is a wipe or damage, and stays so
+	if !isUnwritten(found, c.Bytes) {
+		l.faults.note(fmt.Errorf("%s was corrupt, and is written again from the log", c.Path))
 	}
+	return bytes.Equal(found, c.Bytes)
+}
+
+// restore writes a file in place, which needs no room. It fails only if a later try may do better.
+func (l *copyLog) restore(name string, content []byte) error {
+	err := l.write(name, content)
+	if errors.Is(err, fs.ErrNotExist) { // no power cut takes a folder, so it was wiped, and stays so
+		return nil
+	}
+	if !isFinal(err) {
+		return err
+	}
+	const probe = stagingDir + "/probe"
+	if l.write(probe, nil) != nil || l.disk.Remove(probe) != nil {
+		return err
+	}
+	l.faults.note(err) // the disk works, so the damage is this file's, and is left to repair
+	return nil
+}
+
+func (l *copyLog) write(name string, content []byte) error {
+	out, err := l.disk.Create(name)
 	if err != nil {
 		return err
 	}
-	_, err = out.WriteAt(c.Bytes, 0)
+	_, err = out.WriteAt(content, 0)
 	return errors.Join(err, out.Close())
 }
 

@@ -81,7 +81,7 @@ func (l *copyLog) endActive() []*logSegment {
 // settleSegment syncs the files of a segment that has ended, and then removes it for good.
 func (l *copyLog) settleSegment(segment *logSegment) error {
 	l.awaitRenames(segment)
-	if err := l.restoreAll(segment); err != nil {
+	if err := l.restoreLate(segment); err != nil {
 		return err
 	}
 	byFolder := map[string][]*Move{}

@@ -237,15 +237,11 @@ func (f *Floor) enter(c file, err error) error {
 	// nothing.
 	c.mark(unreadable, err != nil)
 	f.budget.ReleaseFloor(f.swap(c.upload, c).charged())
-	f.announce(c.label())
-	return err
-}
-
-func (f *Floor) announce(label Label) {
 	f.mu.Lock()
 	hook := f.onSeal
 	f.mu.Unlock()
-	hook(label)
+	hook(c.label())
+	return err
 }
 
 // moveIn gives a file its place among the floor copies, and makes their folder again if that has
@@ -302,7 +298,6 @@ func (f *Floor) Tidy() {
 	syncRemovals := func() error { return errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir)) }
 	if !f.Stalled() {
 		f.faults.note(f.copyLog.tidy())
-		f.admitLate()
 		f.faults.note(f.sidecars.compact(syncRemovals))
 	}
 	f.mu.Lock()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -113,6 +114,13 @@ func (w *Watchdog) time(path string) (returned func()) {
 
 // readFull reads into a buffer of its own, since a read that is left behind may yet write to it, when p is somebody else's.
 func (w *Watchdog) readFull(path string, p []byte, offset int64) error {
+	if content, isUnrestored := w.copyLog.Load().standIn(path); isUnrestored {
+		_, err := bytes.NewReader(content).ReadAt(p, offset)
+		if len(p) == 0 {
+			return nil
+		}
+		return err
+	}
 	if w.local != nil && w.local.readCached(path, p, offset) {
 		return nil
 	}
@@ -139,6 +147,9 @@ func (w *Watchdog) uncache(path string) {
 }
 
 func (w *Watchdog) Stat(path string) (Stamp, error) {
+	if content, isUnrestored := w.copyLog.Load().standIn(path); isUnrestored {
+		return Stamp{Bytes: int64(len(content))}, nil
+	}
 	return look(w, path, func() (Stamp, error) { return w.Disk.Stat(path) })
 }
 
