@@ -211,6 +211,7 @@ func TestSomethingElseInALoggedFilesPlaceKeepsNeitherItsRepairNorItsRemovalWaiti
 			files, _ := filepath.Glob(dir + "/floor/*")
 			must(t, errors.Join(os.Remove(files[0]), spoil(files[0])))
 			floor := open(t, storetest.Dir(t, dir), 1<<20)
+			floor.Weigh(rec)
 			if floor.Verify(rec) == nil {
 				t.Error("the damage is hidden")
 			}
