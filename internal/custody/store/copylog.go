@@ -113,7 +113,7 @@ func (l *copyLog) append(moves []*Move) error {
 	}
 	_, err := segment.out.WriteAt(data, segment.size)
 	if err == nil {
-		err = segment.out.Sync()
+		err = SyncData(segment.out)
 	}
 	if err == nil {
 		_, err = l.disk.Stat(segment.path) // the disk may have been emptied under a running box

@@ -24,7 +24,7 @@ var bugs = []bug{
 	{
 		name:    "log-without-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/copylog.go", old: "err = segment.out.Sync()", new: "err = nil"},
+		patch:   patch{file: "$INTERNAL/custody/store/copylog.go", old: "err = SyncData(segment.out)", new: "err = nil"},
 	},
 	{
 		name:    "settle-without-sync",
