@@ -34,7 +34,7 @@ var bugs = []bug{
 	{
 		name:    "start-without-replay",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/replay.go", old: "failure := l.restore(c);", new: "failure := error(nil);"},
+		patch:   patch{file: "$INTERNAL/custody/store/replay.go", old: "if !l.isWhole(c) &&", new: "if false &&"},
 	},
 	{
 		name:    "two-copies-will-do",
@@ -44,7 +44,7 @@ var bugs = []bug{
 	{
 		name:    "voters-never-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/ledger/frames/frames.go", old: "error { return f.file.Sync() }", new: "error { return nil }"},
+		patch:   patch{file: "$INTERNAL/ledger/frames/frames.go", old: "error { return blocking.SyncData(f.file) }", new: "error { _ = blocking.SyncData; return nil }"},
 	},
 	{
 		name:    "collect-too-soon",
