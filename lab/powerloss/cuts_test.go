@@ -18,7 +18,10 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // publishUntilKilled publishes through every box, and kills them all at a random moment after the
 // first few acknowledgements.
 func publishUntilKilled(t *testing.T, client *http.Client, boxes []*harness.Box) (acks []ack) {
-	const publishers, leastAcks = 12, 30
+	const (
+		publishers = 12
+		leastAcks  = 30
+	)
 	var mu sync.Mutex
 	var isOver atomic.Bool
 	var running sync.WaitGroup
@@ -58,7 +61,11 @@ func publishUntilKilled(t *testing.T, client *http.Client, boxes []*harness.Box)
 
 // Each box has an ext4 of its own, which loses all that was not synced. Each run draws its own moments and bytes.
 func TestEveryAcknowledgedVersionIsOnItsFloorAfterAllBoxesLosePowerUnderLoad(t *testing.T) {
-	const sites, boxesPerSite, cuts = 3, 2, 3
+	const (
+		sites        = 3
+		boxesPerSite = 2
+		cuts         = 3
+	)
 	var disks []*harness.FileSystem
 	for range sites * boxesPerSite {
 		disks = append(disks, harness.Mount(t, 512))

@@ -120,7 +120,8 @@ func TestLargeCopiesThatAreSealedTogetherShareOneSyncAndOneFileForTheirSidecars(
 		synctest.Wait()
 		release()
 		synctest.Wait()
-		if files = len(disk.Paths()) - files; syncs > 2 || files != copies+1 {
+		files = len(disk.Paths()) - files
+		if syncs > 2 || files != copies+1 {
 			t.Errorf("%d copies took %d files, and %d syncs of sidecars", floor.Count(), files, syncs)
 		}
 	})
