@@ -102,6 +102,11 @@ func allKinds(certificate func() string) map[string]kind {
 	for parameter, body := range map[string]func(string) string{"tagging": tags, "lifecycle": lifecycle, "cors": cors, "website": website} {
 		addS3Setting(kinds, "atBucket", "/{bucket}", parameter, body)
 	}
+	expect := func(hours int) request {
+		return admin("PUT /v1/expectations", fmt.Sprintf(`{"prefix": "{bucket}/", "sites": "{site}", "for_ms": %d}`, hours*3_600_000))
+	}
+	kinds["admin PUT /v1/expectations"] = kind{prepare: always(expect(1)), later: then(expect(2))}
+	kinds["admin DELETE /v1/expectations"] = kind{prepare: after(expect(1), admin("DELETE /v1/expectations?prefix={bucket}/", "")), later: then(expect(2))}
 	addS3Setting(kinds, "atObject", "/{bucket}/k", "tagging", tags)
 	for route, body := range map[string]string{
 		"PUT /v1/retention/{bucket}":                `{"keep_versions": %d}`,
