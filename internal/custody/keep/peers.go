@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -296,11 +297,34 @@ type whereabouts struct{ floor, kept, trash, unsound, cleared []roster.Member }
 // surveyAll asks each trusted holder in reach about some versions, in one message. The answers are
 // in the same order.
 func (k *TrustedHolder) surveyAll(ctx context.Context, records []object.Record) []whereabouts {
+	return k.surveyAmong(ctx, k.inReach(), records)
+}
+
+// surveyNew is surveyAll for versions that have just been published. Their copies are at the
+// publisher, on the floor or at the first in their order, so it asks the rest only if it finds
+// one nowhere. A copy that it misses makes another a surplus.
+func (k *TrustedHolder) surveyNew(ctx context.Context, records []object.Record) []whereabouts {
+	inReach := k.inReach()
+	isLikely := map[roster.Box]bool{}
+	for _, rec := range records {
+		for place, m := range custody.RankTrustedHolders(inReach, rec.Version) {
+			if place < custody.KeptSites || slices.Contains(rec.Holders, m.Box) || object.TagOf(m.Box) == rec.Series().Publisher {
+				isLikely[m.Box] = true
+			}
+		}
+	}
+	found := k.surveyAmong(ctx, slices.DeleteFunc(inReach, func(m roster.Member) bool { return !isLikely[m.Box] }), records)
+	if slices.ContainsFunc(found, func(w whereabouts) bool { return len(w.floor)+len(w.kept) == 0 }) {
+		return k.surveyAll(ctx, records)
+	}
+	return found
+}
+
+func (k *TrustedHolder) surveyAmong(ctx context.Context, trustedHolders []roster.Member, records []object.Record) []whereabouts {
 	var question survey
 	for _, rec := range records {
 		question.Uploads = append(question.Uploads, rec.Upload)
 	}
-	trustedHolders := k.inReach()
 	replies := make([]surveyReply, len(trustedHolders))
 	var asks sync.WaitGroup
 	for i, m := range trustedHolders {

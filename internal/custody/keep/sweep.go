@@ -46,6 +46,7 @@ func (k *TrustedHolder) sweep(ctx context.Context) (pages int, sawAll bool) {
 	catalogue := k.catalogues.Load()
 	position := k.cfg.Ledger.Position()
 	var after object.Version
+	var unsurveyed []object.Record
 	for more := true; more; {
 		page := k.cfg.Ledger.Scan(after, sweepPage)
 		pages++
@@ -55,7 +56,12 @@ func (k *TrustedHolder) sweep(ctx context.Context) (pages int, sawAll bool) {
 			k.shelf.meet(rec)
 			k.auditIfDistrusted(rec)
 		}
-		k.examine(ctx, page, nil)
+		// Each survey is a question to every trusted holder, and the more there are, the less of a page concerns each.
+		unsurveyed = append(unsurveyed, k.concerns(page, nil)...)
+		if len(unsurveyed) >= batch || !more {
+			k.surveyTasks(ctx, unsurveyed, nil)
+			unsurveyed = nil
+		}
 		if !sleep.For(ctx, sweepRest) || !k.cfg.Ledger.HasLeader() {
 			return pages, false
 		}

@@ -218,26 +218,43 @@ type job struct {
 }
 
 // examine surveys those of some versions that concern this box, and brings their tasks up to date.
-func (k *TrustedHolder) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
+func (k *TrustedHolder) examine(ctx context.Context, records []object.Record, causes map[object.Version]cause) []job {
+	return k.surveyTasks(ctx, k.concerns(records, causes), causes)
+}
+
+// isInCharge reports whether this box is the one among those at work to see to a version's copies.
+func (k *TrustedHolder) isInCharge(rec object.Record, atWork []roster.Member) bool {
+	isFirst := custody.RanksFirst(k.self.Box, atWork, rec.Version)
+	return isFirst && k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster())
+}
+
+// concerns keeps those of some versions that this box is in charge of, or may have a surplus copy
+// of. It forgets the tasks of the rest.
+func (k *TrustedHolder) concerns(records []object.Record, causes map[object.Version]cause) []object.Record {
 	k.labelCopies(records)
-	candidates := k.atWork()
-	isInCharge := func(rec object.Record) bool {
-		isFirst := custody.RanksFirst(k.self.Box, candidates, rec.Version)
-		return isFirst && k.isNeeded() && custody.IsExposed(rec, k.cfg.Ledger.Roster())
-	}
-	records = slices.DeleteFunc(records, func(rec object.Record) bool {
+	atWork := k.atWork()
+	return slices.DeleteFunc(records, func(rec object.Record) bool {
 		_, isKeptHere := k.shelf.look(rec.Upload)
 		mayBeSurplus := isKeptHere && causes[rec.Version] != justPublished
-		if mayBeSurplus || isInCharge(rec) {
+		if mayBeSurplus || k.isInCharge(rec, atWork) {
 			return false
 		}
 		k.work.forget(rec.Version)
 		return true
 	})
+}
+
+// surveyTasks brings the tasks of some versions that concern this box up to date.
+func (k *TrustedHolder) surveyTasks(ctx context.Context, records []object.Record, causes map[object.Version]cause) (jobs []job) {
 	if len(records) == 0 {
 		return nil
 	}
-	found := k.surveyAll(ctx, records)
+	atWork := k.atWork()
+	survey := k.surveyNew
+	if slices.ContainsFunc(records, func(rec object.Record) bool { return causes[rec.Version] != justPublished }) {
+		survey = k.surveyAll
+	}
+	found := survey(ctx, records)
 	isUnsure := k.isUnsure()
 	for i, rec := range records {
 		j := job{rec: rec, have: slices.Concat(found[i].floor, custody.RankTrustedHolders(found[i].kept, rec.Version))}
@@ -246,7 +263,7 @@ func (k *TrustedHolder) examine(ctx context.Context, records []object.Record, ca
 		switch {
 		case isShort && isUnsure && causes[rec.Version] == changed:
 			k.needsSweep.Store(true)
-		case isShort && isInCharge(rec), !isShort && k.isSurplus(rec, j.counted):
+		case isShort && k.isInCharge(rec, atWork), !isShort && k.isSurplus(rec, j.counted):
 			j.task = k.work.note(rec, j.counted)
 			jobs = append(jobs, j)
 		default:

@@ -23,8 +23,8 @@ const (
 	// auditRest is the time between passes.
 	auditRest = 10 * time.Second
 	// coldAuditRest follows a question to a box with no open connection. Custody believes nothing
-	// that is relayed, so such a question costs a handshake.
-	coldAuditRest = 10 * time.Second
+	// that is relayed, so such a question costs a handshake at each end.
+	coldAuditRest = 30 * time.Second
 	// maxAudited bounds a pass's memory, at about a megabyte. A box with more demand copies takes them in turn.
 	maxAudited = 2048
 	// enoughHolders must say that they have a floor copy. One alone may be lying, and if it is not, will soon have made a second.
