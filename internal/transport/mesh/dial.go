@@ -112,6 +112,7 @@ func (m *Mesh) failedLocked(l *link, began time.Time, why error) {
 	if errors.Is(why, errRefused) {
 		l.nextDial = began.Add(refusedBackoff)
 	}
+	m.restLocked(l, why)
 	l.failures++
 	l.rejected = l.rejected || errors.Is(why, errRejected)
 	l.failedAt = time.Now()

@@ -44,6 +44,10 @@ type link struct {
 
 	current     *connection   // takes new calls; nil if there is none
 	connections []*connection // current, and those being retired
+	// relayedAt is when a relay last brought a message in the box's name, and isProbeDue is set while a
+	// probe waits for one.
+	relayedAt  liveness.Instant
+	isProbeDue bool
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
 	wayBack roster.Box
 	askedAt time.Time
@@ -63,9 +67,13 @@ type link struct {
 	// sheds counts the connections between the two boxes that either has closed for want of room.
 	sheds int
 
-	planned   bool      // kept warm, needed or not
-	dialing   *dial     // nil unless one is under way
-	nextDial  time.Time // the earliest for a dial that nobody is waiting on
+	planned  bool      // kept warm, needed or not
+	dialing  *dial     // nil unless one is under way
+	nextDial time.Time // the earliest for a dial that nobody is waiting on
+	// restsUntil is the same for a box that has been silent, but no Await heeds it.
+	restsUntil time.Time
+	// healedAt is when a cut last ended that had hidden the box's site.
+	healedAt  time.Time
 	dialledAt time.Time
 	failures  int // since the box was last heard
 	failedAt  time.Time
@@ -313,6 +321,7 @@ func (m *Mesh) detach(c *connection) {
 // attachLocked has c take its link's new calls.
 func (m *Mesh) attachLocked(c *connection) {
 	c.link.current = c
+	c.link.restsUntil = time.Time{}
 	m.currents.Store(c.peer.Box, c)
 	m.open++
 	if site := c.peer.Site; site != m.cfg.Self.Site {

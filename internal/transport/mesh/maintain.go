@@ -21,7 +21,7 @@ const (
 
 	// With a ping unanswered for so many ticks, the box's silence is timed,
 	suspectTicks = 2
-	// then a second connection is tried, since TCP may now be minutes from its next retransmission,
+	// then a second connection is tried if one is awaited, since TCP may now be minutes from its next retransmission,
 	replaceTicks = 4
 	// and at last the connection is closed, which fails its calls.
 	deadTicks        = 16
@@ -69,6 +69,7 @@ func (m *Mesh) maintain(now time.Time) {
 	m.replanLocked(members, now)
 	m.watchSitesLocked(now)
 	m.reviewStandingsLocked()
+	m.weighMatesLocked(now)
 	var quietMates, due []*link
 	for _, l := range m.links {
 		m.maintainLinkLocked(l, now)

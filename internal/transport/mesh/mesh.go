@@ -114,6 +114,10 @@ type Mesh struct {
 	withdrawn, outvoted bool
 	// accused is whether any site-mate finds it slow.
 	accused bool
+	// usualControl is the delay of the median site-mate, as a trial would count it.
+	usualControl time.Duration
+	// diskDoubtedAt is when a trial last began for no more reason than that work was late.
+	diskDoubtedAt time.Time
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.

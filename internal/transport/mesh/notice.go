@@ -162,7 +162,11 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		return true
 	}
 	m.mu.Lock()
-	m.sites.Rumour(from.Site, time.Now()) // but the box is not heard: any relay could have put that name on the notice
+	now := time.Now()
+	if l := m.links[from.Box]; l != nil {
+		l.relayedAt.Store(now)
+	}
+	m.sites.Rumour(from.Site, now) // but the box is not heard: any relay could have put that name on the notice
 	m.mu.Unlock()
 	return m.takeInline(from, msg)
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
@@ -15,7 +16,8 @@ import (
 
 const (
 	// A box is not tried again for trialRest.
-	trialRest = 500 * time.Millisecond
+	trialRest    = 500 * time.Millisecond
+	diskDoubtGap = time.Second
 	// An outlier is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would
 	// miss.
 	mateProbeBytes = 16 << 10
@@ -62,13 +64,43 @@ func (c *connection) weighAnswer(path liveness.Path, took time.Duration) {
 	defer m.mu.Unlock()
 	if path.Far {
 		c.link.alive.Far.Late(now.Add(-took), now, c.link.promptAt.Load(), m.farPromptAt.Load())
-	} else {
+	} else if m.usualControl <= path.ControlLimit(took-path.RTT) {
 		m.doubtLocked(c.link)
 	}
 }
 
+// weighMatesLocked works out what the controls of a trial would usually count for, from the answers
+// that site-mates have given anyway. An answer that is not late beside that begins no trial, since in
+// a busy site nearly all would end with no verdict.
+func (m *Mesh) weighMatesLocked(now time.Time) {
+	m.usualControl = 0
+	mates := m.mates
+	if len(mates) <= controlsPerRound {
+		return // other sites' boxes may be the controls
+	}
+	controls := make([]time.Duration, len(mates))
+	for i, c := range mates {
+		controls[i] = liveness.ControlDelay(0, c.link.alive.Peak(now))
+	}
+	slices.Sort(controls)
+	m.usualControl = controls[(len(controls)-1)/2]
+}
+
 // doubtLocked puts a site-mate that has been late on trial, unless it has just been tried.
 func (m *Mesh) doubtLocked(l *link) { m.beginTrialLocked(l, 0) }
+
+// askAfterDiskLocked tries a site-mate whose work is late, since no ping shows a slow disk. Most
+// such work is waiting for another site, and a box whose disk is slow invites the rest once one has
+// asked. So a box begins one such trial in diskDoubtGap.
+func (m *Mesh) askAfterDiskLocked(l *link) {
+	if l.onTrial || time.Since(m.diskDoubtedAt) < diskDoubtGap {
+		return
+	}
+	m.doubtLocked(l)
+	if l.onTrial {
+		m.diskDoubtedAt = time.Now()
+	}
+}
 
 func (m *Mesh) isLateJudge() bool { return m.cfg.Liveness.Lag() >= judgeLag }
 

@@ -24,6 +24,9 @@ const (
 	sampleSize = 8
 	// sampleGap is the least time between two samples.
 	sampleGap = 5 * time.Second
+	// relayedGrace is how long a late box's own answer may stand in for a probe that would have to be
+	// relayed, and so cost up to six messages.
+	relayedGrace = 200 * time.Millisecond
 	// headStart is how long after a heal the ledger and readers have the uplink, before the plan is reopened.
 	headStart = tick
 )
@@ -120,8 +123,28 @@ func (m *Mesh) Probe(box roster.Box) {
 		return
 	}
 	l = m.linkLocked(box)
-	m.probeLocked(l)
-	m.doubtLocked(l)
+	m.askAfterDiskLocked(l)
+	relay := m.warmWayLocked(box, ownMessage)
+	if l.current != nil || relay == nil {
+		m.probeLocked(l)
+		return
+	}
+	m.probeLocked(relay.link) // so that if the relay is what has stopped, the next message goes round it
+	if !l.isProbeDue {
+		l.isProbeDue = true
+		asked := time.Now()
+		time.AfterFunc(relayedGrace, func() { m.probeUnlessHeardOf(l, asked) })
+	}
+}
+
+// probeUnlessHeardOf spares a box the probe if it has answered meanwhile, as most that are late do.
+func (m *Mesh) probeUnlessHeardOf(l *link, since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.isProbeDue = false
+	if l.relayedAt.Load().Before(since) && l.alive.Heard().Before(since) {
+		m.probeLocked(l)
+	}
 }
 
 // probeLocked times a box's silence, and probes it by the way that a read would take.
@@ -286,7 +309,11 @@ func (m *Mesh) awaitedSitesLocked() map[roster.Site]bool {
 // healLocked gives the boxes of every silent site another chance, since one such site has answered.
 func (m *Mesh) healLocked(now time.Time) {
 	for _, l := range m.links {
-		if l.current == nil && m.inSilentSiteLocked(l.box) {
+		if !m.inSilentSiteLocked(l.box) {
+			continue
+		}
+		l.healedAt = now
+		if l.current == nil {
 			l.forgive()
 			if l.dialing != nil {
 				l.dialing.restartLocked()
@@ -308,6 +335,7 @@ func (m *Mesh) healLocked(now time.Time) {
 func (l *link) forgive() {
 	l.alive.Forget()
 	l.failures = 0
+	l.restsUntil = time.Time{}
 }
 
 // Await implements peer.Network.

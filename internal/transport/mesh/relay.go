@@ -98,6 +98,7 @@ func (m *Mesh) callThrough(ctx context.Context, relay *connection, to roster.Box
 		return peer.Reply{}, fmt.Errorf("%w: %s found no way to %s", peer.ErrUnreachable, relay.peer.Box, to)
 	}
 	m.traffic.relayed.Add(1)
+	l.relayedAt.Store(now)
 	l.alive.Forget() // the way to the box works, but a relay could have made the answer up, so the box is not heard
 	return peer.Reply{Body: answer[:end], Transit: now.Sub(began)}, nil
 }

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,6 +15,8 @@ const (
 	// dialsPerSuccess is what a redial earns by working. That is more than it cost, so the rate
 	// doubles with each round.
 	dialsPerSuccess = 2
+	// A box of another site that has fallen silent is left alone for one to two times silentRest.
+	silentRest = 20 * time.Second
 )
 
 // upkeep has the dials that no call is waiting on.
@@ -29,12 +33,39 @@ type upkeep struct {
 }
 
 // kept reports whether the box is wanted before anyone calls it.
-func (l *link) kept() bool { return l.planned || l.isNATRelay || len(l.waiters) > 0 }
+func (l *link) kept() bool { return l.planned || l.isAwaited() }
+
+// isAwaited reports whether something depends on a connection to the box.
+func (l *link) isAwaited() bool { return l.isNATRelay || len(l.waiters) > 0 }
+
+// blamesPathLocked reports whether a new connection is likely to cure a box's silence: after a heal
+// TCP may be far from its next retransmission, and a NAT may forget a connection at any time.
+func (m *Mesh) blamesPathLocked(l *link) bool {
+	if m.roster == nil {
+		return true
+	}
+	other, _ := m.roster.Lookup(l.box)
+	return time.Since(l.healedAt) < deadTicks*tick || m.hidden.Load() || other.Hidden()
+}
+
+// restLocked puts off the dials of a far box that nobody awaits, if it fell silent and has not been back.
+func (m *Mesh) restLocked(l *link, why error) {
+	isSilent := errors.Is(why, errSilent) || !l.restsUntil.IsZero()
+	if isSilent && !m.blamesPathLocked(l) && m.isOther(m.siteOfLocked(l.box)) {
+		l.restsUntil = time.Now().Add(silentRest + rand.N(silentRest))
+	}
+}
 
 // dueLocked reports whether a link wants a dial that nobody is waiting on. The boxes of a silent
 // site want none: its probes stand for them all.
 func (m *Mesh) dueLocked(l *link, now time.Time) bool {
 	if !l.kept() || l.dialing != nil || l.current != nil && !l.current.stalled() {
+		return false
+	}
+	// A box that is only late would have to shake hands with all its peers, and so be later still. It
+	// dials them itself as soon as it can, as one that has restarted does.
+	isSilent := l.current != nil && !m.blamesPathLocked(l) || now.Before(l.restsUntil)
+	if isSilent && !l.isAwaited() {
 		return false
 	}
 	if now.Before(l.nextDial) && !(l.crowded(now) && len(l.waiters) > 0) {
@@ -95,7 +126,7 @@ func (m *Mesh) keepUpLocked() {
 // redialPurposeLocked gives the reserved share to the boxes that something depends on: those that
 // an Await names, a hidden box's NAT relays, and site-mates, whose share of the cache is lost.
 func (m *Mesh) redialPurposeLocked(l *link) budget.Purpose {
-	if len(l.waiters) > 0 || l.isNATRelay || l.current == nil && !m.isOther(m.siteOfLocked(l.box)) {
+	if l.isAwaited() || l.current == nil && !m.isOther(m.siteOfLocked(l.box)) {
 		return budget.Repair
 	}
 	return budget.Upkeep
