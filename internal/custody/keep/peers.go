@@ -301,15 +301,17 @@ func (k *TrustedHolder) surveyAll(ctx context.Context, records []object.Record) 
 }
 
 // surveyNew is surveyAll for versions that have just been published. Their copies are at the
-// publisher, on the floor or at the first in their order, so it asks the rest only if it finds
+// publisher, on the floor or at the first in their orders, so it asks the rest only if it finds
 // one nowhere. A copy that it misses makes another a surplus.
 func (k *TrustedHolder) surveyNew(ctx context.Context, records []object.Record) []whereabouts {
 	inReach := k.inReach()
 	isLikely := map[roster.Box]bool{}
 	for _, rec := range records {
-		for place, m := range custody.RankTrustedHolders(inReach, rec.Version) {
-			if place < custody.KeptSites || slices.Contains(rec.Holders, m.Box) || object.TagOf(m.Box) == rec.Series().Publisher {
-				isLikely[m.Box] = true
+		for _, key := range []object.Version{rec.Version, reservationKey(rec.Upload)} {
+			for place, m := range custody.RankTrustedHolders(inReach, key) {
+				if place < custody.KeptSites || slices.Contains(rec.Holders, m.Box) || object.TagOf(m.Box) == rec.Series().Publisher {
+					isLikely[m.Box] = true
+				}
 			}
 		}
 	}

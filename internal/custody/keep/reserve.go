@@ -94,9 +94,8 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 	if err != nil {
 		return "", err
 	}
-	key := object.Version(binary.BigEndian.Uint64(draft.Upload[len(draft.Upload)-8:]))
 	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
-	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankTrustedHolders(others, key)) {
+	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankTrustedHolders(others, reservationKey(draft.Upload))) {
 		reply, _ := k.ask(ctx, m.Box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
 		if reply.IsReserved {
 			return m.Box, nil
@@ -104,6 +103,11 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 	}
 	_, err = k.findRoom(ctx, draft) // by what they have just said
 	return "", err
+}
+
+// reservationKey orders the trusted holders for an upload, which has no version yet.
+func reservationKey(upload object.UploadID) object.Version {
+	return object.Version(binary.BigEndian.Uint64(upload[len(upload)-8:]))
 }
 
 // endReservation gives back the room of a publish that has failed.

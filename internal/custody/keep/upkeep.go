@@ -2,6 +2,7 @@ package keep
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -142,14 +143,18 @@ func (k *TrustedHolder) tidy(ctx context.Context) {
 // entry tells when other trusted holders make one a surplus.
 func (k *TrustedHolder) scrub(ctx context.Context) {
 	for sleep.Tick(ctx, scrubRest) {
-		for _, v := range k.shelf.versions() {
-			rec, found := k.cfg.Ledger.Lookup(v)
-			if found {
-				_ = k.shelf.verify(rec) // the shelf reports what it finds
-				k.lookSoon(v, changed)
+		for versions := range slices.Chunk(k.shelf.versions(), batch) {
+			for _, v := range versions {
+				rec, found := k.cfg.Ledger.Lookup(v)
+				if found {
+					_ = k.shelf.verify(rec) // the shelf reports what it finds
+				}
+				if !sleep.For(ctx, scrubTime(rec.Size)) {
+					return
+				}
 			}
-			if !sleep.For(ctx, scrubTime(rec.Size)) {
-				return
+			for _, v := range versions { // together, since a look is a question to every trusted holder
+				k.lookSoon(v, changed)
 			}
 		}
 	}
