@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,5 +139,33 @@ func TestABusyVoterKeepsItsSeatIfTheOnlySpareIsAsBusy(t *testing.T) {
 		if after := n.status(); after.Leader != before.Leader || !slices.Equal(after.Voters, before.Voters) {
 			n.Errorf("%s leads %v, where %s led %v", after.Leader, after.Voters, before.Leader, before.Voters)
 		}
+	})
+}
+
+func TestALateBoxThatIsLostAsksNoVoterWhileAStewardMayBeInReach(t *testing.T) {
+	simulate(t, shape{sites: 52, boxes: 1, trusted: func(site, _ int) bool { return site < 8 }}, func(n *network) {
+		voters := n.status().Voters
+		stewards := without(n.all[:8], voters...)
+		n.awaitStewards(5*time.Second, stewards)
+		time.Sleep(3 * time.Second)
+		late := n.all[slices.IndexFunc(n.all, func(box roster.Box) bool {
+			parent := n.at(box).Status().Parent
+			return parent != "" && !n.members[parent].Trusted
+		})]
+		var asked atomic.Int64
+		n.lagging.Store(late, true)
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			isItsPoll := from == late && m.Kind == peer.KindLedgerPoll
+			if isItsPoll && slices.Contains(voters, to) {
+				asked.Add(1)
+			}
+			return !isItsPoll
+		})
+		time.Sleep(20 * time.Second)
+		if asked.Load() > 0 {
+			n.Errorf("it asked the voters %d times", asked.Load())
+		}
+		n.kill(stewards...)
+		n.within(5*time.Second, "it asks a voter", func() bool { return asked.Load() > 0 })
 	})
 }
