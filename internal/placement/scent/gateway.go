@@ -19,7 +19,7 @@ func (s *Scent) flush() {
 	}
 	members := s.roster()
 	now := time.Now()
-	gateway, ok := s.lead(members.In(s.self.Site), 0)
+	gateway, ok := s.gateway(members.In(s.self.Site))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.steps.take(1, now) {
@@ -107,7 +107,7 @@ func (s *Scent) speakLocked(members *roster.Roster, news message) {
 		audience[n.Site] = near
 	}
 	for site, body := range audience {
-		if to, ok := s.lead(members.In(site), 0); ok && members.IsFreeBetween(s.self.Site, site) {
+		if to, ok := s.gateway(members.In(site)); ok && members.IsFreeBetween(s.self.Site, site) {
 			s.send(to.Box, body)
 		}
 	}

@@ -2,6 +2,7 @@ package scent
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -20,8 +21,8 @@ func (s *Scent) absent(box roster.Box) bool {
 	return link.Suspect || link.Aside
 }
 
-// lead is the first box of a site for a key that is neither suspect nor slow, or else the first that is only slow. A gateway is the lead
-// for key zero. If all are suspect it is the first of all: news is told only once, and a box that is merely paused will still read it.
+// lead is the first box of a site for a key that is neither suspect nor slow, or else the first that is only slow.
+// If all are suspect it is the first of all: news is told only once, and a box that is merely paused will still read it.
 func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, bool) {
 	first, ok := placement.Lead(site, key, nil)
 	passedOver := s.unfit
@@ -38,6 +39,20 @@ func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, b
 		return next, true
 	}
 	return first, true
+}
+
+// gateway is the box that gossips for a site. Trusted boxes come last, since voters, stewards and
+// publishers are among them.
+func (s *Scent) gateway(site []roster.Member) (roster.Member, bool) {
+	first, ok := s.lead(site, 0)
+	if !first.Trusted {
+		return first, ok
+	}
+	ordinary := slices.DeleteFunc(slices.Clone(site), func(m roster.Member) bool { return m.Trusted })
+	if next, ok := s.lead(ordinary, 0); ok && !s.absent(next.Box) {
+		return next, true
+	}
+	return first, ok
 }
 
 // IsLead reports whether this box is the first of a piece's Leads.
@@ -68,7 +83,7 @@ func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
 func (s *Scent) AnyNeighbour() (roster.Box, bool) {
 	members := s.roster()
 	mates := members.In(s.self.Site)
-	if gateway, ok := s.lead(mates, 0); ok && gateway.Box != s.self.Box {
+	if gateway, ok := s.gateway(mates); ok && gateway.Box != s.self.Box {
 		return gateway.Box, true
 	}
 	var near, far []roster.Box
@@ -79,7 +94,7 @@ func (s *Scent) AnyNeighbour() (roster.Box, bool) {
 	}
 	neighbours := s.net.Neighbours()
 	for _, n := range neighbours[:min(len(neighbours), nearSites)] {
-		gateway, ok := s.lead(members.In(n.Site), 0)
+		gateway, ok := s.gateway(members.In(n.Site))
 		if ok && s.net.Link(gateway.Box).Warm && members.IsFreeBetween(s.self.Site, n.Site) {
 			far = append(far, gateway.Box)
 		}

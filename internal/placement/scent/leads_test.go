@@ -45,3 +45,22 @@ func TestASiteAgreesOnWhoTakesASlowBoxsPiecesAndMovesNoOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestATrustedBoxGossipsForItsSiteOnlyIfNoOtherCan(t *testing.T) {
+	for _, ordinary := range []roster.Box{"a", "b", "c"} {
+		world := peertest.New(1)
+		defer world.Close()
+		var s *Scent
+		for _, box := range []roster.Box{"a", "b", "c"} {
+			s = New(world.Add(roster.Member{Box: box, Site: "venue", Trusted: box != ordinary}), world.Roster)
+		}
+		site := world.Roster().In("venue")
+		if gateway, _ := s.gateway(site); gateway.Box != ordinary {
+			t.Errorf("%s gossips, and not %s", gateway.Box, ordinary)
+		}
+		world.SetSlow(ordinary, true)
+		if gateway, _ := s.gateway(site); !gateway.Trusted {
+			t.Errorf("%s gossips, though it stands aside", gateway.Box)
+		}
+	}
+}
