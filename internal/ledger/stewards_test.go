@@ -147,11 +147,16 @@ func TestALateBoxThatIsLostAsksNoVoterWhileAStewardMayBeInReach(t *testing.T) {
 		voters := n.status().Voters
 		stewards := without(n.all[:8], voters...)
 		n.awaitStewards(5*time.Second, stewards)
+		time.Sleep(30 * time.Second)
+		var outer atomic.Value // a box that follows another ordinary site, and so has no voter upstream
+		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerPoll && !n.members[from].Trusted && !n.members[to].Trusted {
+				outer.Store(from)
+			}
+			return true
+		})
 		time.Sleep(3 * time.Second)
-		late := n.all[slices.IndexFunc(n.all, func(box roster.Box) bool {
-			parent := n.at(box).Status().Parent
-			return parent != "" && !n.members[parent].Trusted
-		})]
+		late := outer.Load().(roster.Box)
 		var asked atomic.Int64
 		n.lagging.Store(late, true)
 		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
