@@ -393,3 +393,18 @@ func TestOnlyAReadOfANameThatHasJustBeenRewrittenShortensTheLedgersBatches(t *te
 		}
 	})
 }
+
+func TestNoOrderIsPlacedWhileItsChanceDoesNotPayThePrice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 2, 1)
+		w.size = 2 * object.StartBytes
+		readers := w.boxes[1:]
+		readers[0].change(func() { readers[0].leastChance = 0.9 })
+		w.boxes[0].stream(8, readers)
+		if standing := readers[0].orders.Stats().Standing; standing != 0 {
+			t.Errorf("it has %d orders", standing)
+		}
+		readers[0].change(func() { readers[0].leastChance = 0.5 })
+		mustHaveBeenSent(t, w.boxes[0].stream(2, readers), readers)
+	})
+}

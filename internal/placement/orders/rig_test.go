@@ -53,6 +53,7 @@ type box struct {
 	speed       float64
 	expeditedAt time.Time
 	shortenings int
+	leastChance float64
 	delivered   map[object.Version]int64
 	fetched     []object.Version
 }
@@ -133,6 +134,10 @@ func (b *box) change(do func()) {
 func (b *box) ExpediteSeries(object.Series) { b.change(func() { b.expeditedAt = time.Now() }) }
 
 func (b *box) ShortenBatches() { b.change(func() { b.shortenings++ }) }
+
+func (b *box) Affords(chance float64, _ int64) bool {
+	return locked(b, func() bool { return chance >= b.leastChance })
+}
 
 func (b *box) isEager() bool {
 	return locked(b, func() bool { return time.Since(b.expeditedAt) < time.Second })

@@ -159,29 +159,53 @@ func (o *StandingOrders) Read(rec *object.Record) {
 		return
 	}
 	slot.Store(uint64(rec.Version))
+	if chance, isWanted := o.countRead(rec); isWanted && o.host.Affords(chance, rec.Size) {
+		o.openFor(rec)
+	}
+}
+
+// countRead reports whether a first read of a version calls for a new order, and the chance that its
+// next version is read. A stream counts as certain, since nothing else fetches its segments ahead.
+func (o *StandingOrders) countRead(rec *object.Record) (chance float64, isWanted bool) {
 	id := rec.Series()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s, ok := o.known.Peek(id)
 	if !ok || !isOrderable(rec) || s.newest.unixMs-rec.PublishedUnixMs > recentFor.Milliseconds() {
-		return
+		return 0, false
 	}
+	expected, box := o.expectedLocked(id, s)
 	if rec.Version > s.uncounted && rec.Version <= s.counted {
-		_, box := o.expectedLocked(id, s)
 		s.uptake.Read(box)
 	}
 	now := o.now()
-	if id.Rewrites && now-s.seen < justRewritten && o.orders[id] == nil {
+	s.credit.Read(rec.Size, now)
+	if o.orders[id] != nil {
+		return 0, false
+	}
+	if id.Rewrites && now-s.seen < justRewritten {
 		o.ledger.ShortenBatches()
 	}
-	s.credit.Read(rec.Size, now)
-	isWanted, reason := o.isWantedLocked(id, s)
-	if !isWanted || !s.isGoing(now) || o.orders[id] != nil || o.openLocked(id, reason) == nil {
+	isWanted, _ = o.isWantedLocked(id, s)
+	chance = s.uptake.Chance(expected)
+	if box == nil {
+		chance = max(chance, expected)
+	}
+	return chance, isWanted && s.isGoing(now)
+}
+
+// openFor orders the series of a version that has been read.
+func (o *StandingOrders) openFor(rec *object.Record) {
+	id := rec.Series()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.orders[id] != nil {
 		return
 	}
+	r := o.openLocked(id, "its versions are read here soon after they are published")
 	// A player begins a little behind, and what was published meanwhile is too early for the order.
-	if !id.Rewrites && s.newest.version > rec.Version {
-		o.unsent = append(o.unsent, s.newest.version)
+	if r != nil && !id.Rewrites && r.series.newest.version > rec.Version {
+		o.unsent = append(o.unsent, r.series.newest.version)
 	}
 }
 

@@ -27,4 +27,6 @@ func (h ordersHost) Speed() float64 {
 	return speed
 }
 
+func (h ordersHost) Affords(chance float64, bytes int64) bool { return h.Engine.Affords(chance, bytes) }
+
 func (h ordersHost) Note(d placement.Decision) { h.Engine.Note(d) }

@@ -27,6 +27,8 @@ type box struct {
 	taughtAt time.Duration
 	// justRead has the names that steps has yet to see.
 	justRead []object.Name
+	// uptake is the record of its standing orders.
+	uptake placement.Uptake
 }
 
 type copyOf struct {

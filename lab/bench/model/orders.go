@@ -9,7 +9,7 @@ import (
 	placement "harborline.example/tidewater/internal/placement/rules"
 )
 
-// Standing orders go by the real rule of credit. Their tree is simpler than the real one: each site
+// Standing orders go by the real rules of credit and uptake. Their tree is simpler than the real one: each site
 // takes a version from whichever site that has it would bring it soonest.
 
 const (
@@ -24,10 +24,28 @@ type seriesID struct {
 }
 
 type series struct {
-	versions               int
-	seen, gap              time.Duration
-	isRewrite, hasPlaylist bool
-	credits                map[*box]*placement.Credit
+	versions                           int
+	seen, gap                          time.Duration
+	isRewrite, isPlaylist, hasPlaylist bool
+	demands                            map[*box]*demand
+}
+
+// A demand is one box's for a series.
+type demand struct {
+	credit    placement.Credit
+	uptake    placement.Uptake
+	isOrdered bool
+}
+
+// expected is as package orders has it.
+func (s *series) expected(b *box, size int64) (chance float64, _ *placement.Uptake) {
+	switch {
+	case s.hasPlaylist || s.isPlaylist:
+		return 1, nil
+	case !s.isRewrite && size > object.StartBytes:
+		return 0, nil
+	}
+	return b.uptake.Chance(1), &b.uptake
 }
 
 func (s *series) isGoing(now time.Duration) bool {
@@ -39,11 +57,13 @@ type episode struct {
 	series *series
 	at     time.Duration
 	readBy map[*box]bool
+	// countedBy has the boxes whose uptake counts it.
+	countedBy map[*box]bool
 }
 
 func (n *network) seriesOf(id seriesID) *series {
 	if n.series[id] == nil {
-		n.series[id] = &series{credits: map[*box]*placement.Credit{}}
+		n.series[id] = &series{demands: map[*box]*demand{}}
 	}
 	return n.series[id]
 }
@@ -62,20 +82,29 @@ func (n *network) dispatch(rec object.Record, isRewrite bool, publisher *box) (c
 	}
 	s := n.seriesOf(id)
 	s.isRewrite = isRewrite
+	s.isPlaylist = isRewrite && rec.Name.IsPlaylist()
 	covered = map[*site]bool{}
+	countedBy := map[*box]bool{}
 	relays := []*site{publisher.site}
 	for _, b := range n.all {
 		covered[b.site] = covered[b.site] || s.hasPlaylist
-		credit := s.credits[b]
-		if credit == nil {
+		d := s.demands[b]
+		if d == nil {
 			continue
 		}
-		if stands, _ := credit.Stands(n.now); stands && s.isGoing(n.now) && !slices.Contains(relays, b.site) {
+		stands, _ := d.credit.Stands(n.now)
+		expected, all := s.expected(b, rec.Size)
+		d.isOrdered = stands && s.isGoing(n.now) && placement.IsLikelyEnough(d.uptake.Chance(expected), d.isOrdered)
+		if d.isOrdered && !slices.Contains(relays, b.site) {
 			covered[b.site] = true
 			n.deliver(rec, b.site, relays)
 			relays = append(relays, b.site)
 		}
-		credit.Charge(rec.Size)
+		if stands && n.now-s.seen < seriesLife {
+			d.uptake.Publish(all)
+			countedBy[b] = true
+		}
+		d.credit.Charge(rec.Size)
 	}
 	if s.versions == 0 || n.now-s.seen >= seriesLife {
 		s.versions = 0
@@ -84,7 +113,7 @@ func (n *network) dispatch(rec object.Record, isRewrite bool, publisher *box) (c
 	s.versions++
 	s.gap = max(n.now-s.seen, s.gap*7/8)
 	s.seen = n.now
-	n.episodes[rec.Version] = episode{series: s, at: n.now, readBy: map[*box]bool{}}
+	n.episodes[rec.Version] = episode{series: s, at: n.now, readBy: map[*box]bool{}, countedBy: countedBy}
 	return covered
 }
 
@@ -109,11 +138,13 @@ func (b *box) buyCredit(rec object.Record) {
 	}
 	e.readBy[b] = true
 	s := e.series
-	if !s.isRewrite && !s.hasPlaylist && rec.Size > object.StartBytes { // the real rule relents after three in a row
-		return
+	if s.demands[b] == nil {
+		s.demands[b] = &demand{}
 	}
-	if s.credits[b] == nil {
-		s.credits[b] = &placement.Credit{}
+	d := s.demands[b]
+	if e.countedBy[b] {
+		_, all := s.expected(b, rec.Size)
+		d.uptake.Read(all)
 	}
-	s.credits[b].Read(rec.Size, b.now)
+	d.credit.Read(rec.Size, b.now)
 }
