@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// entriesPerEdit bounds how long Apply keeps readers waiting, to about a millisecond.
+// entriesPerEdit bounds how long Apply keeps an entry from view, and records from the caches, to about a millisecond.
 const entriesPerEdit = 64
 
 // Apply carries out committed entries that continue the catalogue's history.
@@ -19,9 +19,10 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		c.commands = commands
 		part := entries[:len(commands)]
 		entries = entries[len(commands):]
-		s := step{Summary: c.Summary(), newest: c.newest, versions: &c.versions, buckets: c.buckets.Load(), members: c.members.Load()}
+		before := c.mirror()
+		s := step{Summary: before.summary, newest: c.newest, versions: &c.versions, buckets: before.buckets, members: before.members}
 		s.changes = c.changes[:0]
-		c.store.Update(func(edit *tables.Edit) {
+		c.update(func(edit *tables.Edit) {
 			s.Edit = edit
 			c.cutter.begin(edit)
 			for i, e := range part {
@@ -36,14 +37,13 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				s.writeOffErased(commands[i].Op, s.changes[firstChange:])
 				c.cutter.follow(e, edit, &s.Summary)
 			}
+			after := &mirror{summary: s.Summary, members: s.members, buckets: s.buckets}
 			if len(s.enrolled) > 0 || s.venuesChanged {
-				c.members.Store(s.membersAfter())
+				after.members = s.membersAfter()
 				s.changes = append(s.changes, Change{Roster: true})
 			}
-			c.buckets.Store(s.buckets)
-			after := s.Summary
-			edit.Put(summary, "", encodeRow(after))
-			c.summary.Store(&after)
+			edit.Put(summary, "", encodeRow(after.summary))
+			edit.Mirror = after
 		})
 		for i := range s.changes {
 			changed(s.changes[i])

@@ -33,16 +33,18 @@ func indexBuckets(v *tables.View) *bucketIndex {
 }
 
 // Bucket returns a bucket's settings. It takes no lock.
-func (c *Catalog) Bucket(name string) object.Bucket {
+func (c *Catalog) Bucket(name string) object.Bucket { return c.mirror().bucket(name) }
+
+func (m *mirror) bucket(name string) object.Bucket {
 	if name == object.LostFound {
 		return object.Bucket{Private: true}
 	}
-	return c.buckets.Load().byName[name]
+	return m.buckets.byName[name]
 }
 
 // BucketAt finds the bucket that has a host name, which must be in lower case and without a port. It takes no lock.
 func (c *Catalog) BucketAt(host string) (name string, ok bool) {
-	name, ok = c.buckets.Load().byHost[host]
+	name, ok = c.mirror().buckets.byHost[host]
 	return name, ok
 }
 
@@ -54,7 +56,7 @@ type GivenHost struct {
 
 // HostsGivenAfter lists the host names that were given after a position, the earliest first. It ends with the position that makes them enough.
 func (c *Catalog) HostsGivenAfter(position object.Version, enough int) (hosts []GivenHost) {
-	index := c.buckets.Load()
+	index := c.mirror().buckets
 	for host, name := range index.byHost {
 		bucket := index.byName[name]
 		since := bucket.HostSince(host)
@@ -72,10 +74,10 @@ func (c *Catalog) HostsGivenAfter(position object.Version, enough int) (hosts []
 }
 
 // SettingsStamp is equal to an earlier one only if no bucket's settings, release or host names have changed since.
-func (c *Catalog) SettingsStamp() any { return c.buckets.Load().stamp }
+func (c *Catalog) SettingsStamp() any { return c.mirror().buckets.stamp }
 
 // Buckets returns the settings of every bucket that has any.
-func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.buckets.Load().byName) }
+func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.mirror().buckets.byName) }
 
 func (s *step) configure(name string, change object.BucketChange) object.Reason {
 	b := s.buckets.byName[name].WithAt(change, s.Mark.Position)

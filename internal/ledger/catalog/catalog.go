@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -120,10 +121,8 @@ type Catalog struct {
 	store  *tables.Store
 	cutter cutter // guarded by the store's lock
 
-	// These mirror the store for the hot path. They change only while it is locked for writing.
-	summary  atomic.Pointer[Summary]
-	members  atomic.Pointer[membership]
-	buckets  atomic.Pointer[bucketIndex]
+	// caching is held by a change throughout, and by a reader only while it puts a record in a cache.
+	caching  sync.RWMutex
 	newest   *newestCache
 	versions versionCache
 	// past mirrors the history spans that have ended, and is read again when it is first needed after another has.
@@ -141,25 +140,14 @@ func Open(path string) (*Catalog, error) {
 		return nil, err
 	}
 	c := &Catalog{path: path, store: store, newest: newNewestCache()}
-	store.View(c.load)
+	c.reload()
 	if CheckpointOf(store.Saved()[0]).Mark != c.Summary().Mark { // it has just been migrated
 		c.cutNow()
 	}
 	return c, nil
 }
 
-func (c *Catalog) load(v *tables.View) {
-	c.newest.clear()
-	c.versions.clear()
-	c.past.Store(nil)
-	c.loadMembers(v)
-	c.buckets.Store(indexBuckets(v))
-	s, _ := get[Summary](v, summary, "")
-	c.summary.Store(&s)
-	c.cutter = cutterAt(&s)
-}
-
-func (c *Catalog) loadMembers(v *tables.View) {
+func readMembers(v *tables.View) *membership {
 	var members []roster.Member
 	gone := map[roster.Box]enrolment{}
 	v.Ascend(boxes, "", func(_ string, value []byte) bool {
@@ -170,13 +158,13 @@ func (c *Catalog) loadMembers(v *tables.View) {
 		}
 		return true
 	})
-	c.members.Store(&membership{roster: roster.New(members).WithVenues(readVenues(v)), gone: gone})
+	return &membership{roster: roster.New(members).WithVenues(readVenues(v)), gone: gone}
 }
 
 // Close closes the file without flushing. From then on the catalogue is at position
 // zero, so that what can no longer be read is not mistaken for erased.
 func (c *Catalog) Close() error {
-	c.summary.Store(new(Summary))
+	c.mirrorSummary(Summary{})
 	defer c.versions.clear()
 	return c.store.Close()
 }

@@ -98,7 +98,7 @@ func (c *Catalog) Flush() error {
 }
 
 func (c *Catalog) cutNow() {
-	c.store.Update(func(edit *tables.Edit) { c.cutter.cut(edit, c.summary.Load(), edit.Cut) })
+	c.store.Update(func(edit *tables.Edit) { c.cutter.cut(edit, &mirrorOf(&edit.View).summary, edit.Cut) })
 }
 
 // Branch gives the catalogue of a verified checkpoint, whose pages are all in the Store. Entries may be applied to it before it is adopted.
@@ -108,12 +108,14 @@ func (c *Catalog) Branch(m tables.Manifest) (*Catalog, error) {
 		return nil, err
 	}
 	branch := &Catalog{store: store, newest: newNewestCache()}
-	store.View(branch.load)
+	branch.reload()
 	return branch, nil
 }
 
 // Adopt replaces the catalogue with a branch of it, durably as far as the branch's checkpoint.
 func (c *Catalog) Adopt(branch *Catalog) error {
+	c.caching.Lock()
+	defer c.caching.Unlock()
 	return c.store.Adopt(branch.store, func(v *tables.View) {
 		c.load(v)
 		c.cutter = branch.cutter

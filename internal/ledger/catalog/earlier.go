@@ -74,7 +74,7 @@ func (c *Catalog) Earlier(bucket string) (object.Release, error) {
 	var isRepeat bool
 	c.store.View(func(v *tables.View) {
 		h, _ = get[history](v, releases, bucket)
-		settings := c.Bucket(bucket)
+		settings := mirrorOf(v).bucket(bucket)
 		release.Replaces = settings.Release
 		back := Command{Op: OpDeploy, Key: bucket, Files: h.earlier().Files, Rules: h.earlier().Rules}
 		plan := planRelease(v, settings, h, back)

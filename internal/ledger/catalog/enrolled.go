@@ -4,7 +4,7 @@ import "harborline.example/tidewater/internal/roster"
 
 // EverEnrolled finds a box as it last was in the roster, though it may have left since, or been revoked.
 func (c *Catalog) EverEnrolled(box roster.Box) (roster.Member, bool) {
-	members := c.members.Load()
+	members := c.mirror().members
 	if m, enrolled := members.roster.Lookup(box); enrolled {
 		return m, true
 	}

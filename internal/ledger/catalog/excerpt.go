@@ -22,9 +22,9 @@ const (
 func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt {
 	x := &object.Excerpt{Topic: topic}
 	c.store.View(func(v *tables.View) {
-		x.AsOf = c.Position()
-		x.Terms = c.terms(v, topic)
-		x.Spans = c.spansBackTo(v, historyID)
+		x.AsOf = mirrorOf(v).summary.Mark.Position
+		x.Terms = termsOf(v, topic)
+		x.Spans = spansBackTo(v, historyID)
 		release := x.Bucket(topic.Name.Bucket()).Settings.Release
 		var files []object.Version
 		steps := maxTraced
@@ -49,21 +49,22 @@ func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt 
 
 // Terms is the part of Excerpt that has the settings.
 func (c *Catalog) Terms(topic object.Topic) (terms object.Terms) {
-	c.store.View(func(v *tables.View) { terms = c.terms(v, topic) })
+	c.store.View(func(v *tables.View) { terms = termsOf(v, topic) })
 	return terms
 }
 
-func (c *Catalog) terms(v *tables.View, topic object.Topic) (terms object.Terms) {
-	terms.Owner, _ = c.BucketAt(topic.Host)
+func termsOf(v *tables.View, topic object.Topic) (terms object.Terms) {
+	m := mirrorOf(v)
+	terms.Owner = m.buckets.byHost[topic.Host]
 	if terms.Owner == "" {
-		terms.HostFreed = c.HostFreed(topic.Host)
+		terms.HostFreed = m.hostFreed(topic.Host)
 	}
 	needsTokens := topic.Name != "" && topic.Name.Key() == "" // a listing always does
 	for _, name := range slices.Compact([]string{terms.Owner, topic.Name.Bucket()}) {
 		if name == "" {
 			continue
 		}
-		settings := c.Bucket(name)
+		settings := m.bucket(name)
 		needsTokens = needsTokens || settings.HasPrivate()
 		terms.Buckets = append(terms.Buckets, object.BucketTerms{Name: name, Settings: settings, RulesSince: rulesSince(v, name, &settings)})
 	}
@@ -114,9 +115,10 @@ func appendStaged(staged []object.Record, v *tables.View, rec *object.Record) []
 }
 
 // spansBackTo lists history spans, the latest first. It stops at a recovery.
-func (c *Catalog) spansBackTo(v *tables.View, id uint64) (spans []object.HistorySpan) {
-	for through := c.Position(); through > 0 && len(spans) < maxSpans && !c.GivenUp(through); {
-		span := c.historyAt(v, through)
+func spansBackTo(v *tables.View, id uint64) (spans []object.HistorySpan) {
+	s := &mirrorOf(v).summary
+	for through := s.Mark.Position; through > 0 && len(spans) < maxSpans && !s.hasGivenUp(through); {
+		span := historyAt(v, through)
 		if span.ID == 0 {
 			break
 		}

@@ -76,7 +76,7 @@ func (c *Catalog) Import(fill func(add func(page []byte) error) error) error {
 	if s.Format > NewestFormat {
 		return fmt.Errorf("the catalogue is in format %d, and this build knows only up to %d: upgrade tidewater", s.Format, NewestFormat)
 	}
-	c.store.Update(func(e *tables.Edit) { c.load(&e.View) })
+	c.reload()
 	return c.Flush()
 }
 

@@ -41,7 +41,7 @@ func (c Command) orderKey() string {
 // WouldTurnBack reports whether a request that has no Result would be turned back now.
 func (c *Catalog) WouldTurnBack(request Command) (isTurnedBack bool) {
 	c.store.View(func(v *tables.View) {
-		view := c.fenceView(v)
+		view := fenceViewOf(v)
 		view.replaced = replacedBy(v, &request)
 		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !view.admits(&request)
 	})
@@ -50,7 +50,7 @@ func (c *Catalog) WouldTurnBack(request Command) (isTurnedBack bool) {
 
 // LastWritten is the position of a name's latest write. For a name that has been forgotten it may be higher.
 func (c *Catalog) LastWritten(name object.Name) (position object.Version) {
-	c.store.View(func(v *tables.View) { position = c.fenceView(v).lastWritten(name) })
+	c.store.View(func(v *tables.View) { position = fenceViewOf(v).lastWritten(name) })
 	return position
 }
 
@@ -71,8 +71,8 @@ type fenceView struct {
 	replaced object.Record
 }
 
-func (c *Catalog) fenceView(v *tables.View) fenceView {
-	return fenceView{View: v, format: c.Summary().Format, buckets: c.buckets.Load()}
+func fenceViewOf(v *tables.View) fenceView {
+	return fenceView{View: v, format: mirrorOf(v).summary.Format, buckets: mirrorOf(v).buckets}
 }
 
 func (v fenceView) admits(c *Command) bool {

@@ -66,7 +66,7 @@ func (s *Summary) alarm() roster.Box {
 }
 
 // Alarm names a box that has proved a fork, for as long as the alarm stands. It is cheap enough for every read.
-func (c *Catalog) Alarm() roster.Box { return c.summary.Load().alarm() }
+func (c *Catalog) Alarm() roster.Box { return c.mirror().summary.alarm() }
 
 // ChangesVersions reports whether a request could make or erase a version, which an alarm forbids. An abort can do neither.
 func (c Command) ChangesVersions() bool {

@@ -48,7 +48,7 @@ func (s *step) retireRules(bucket string, old object.SiteRules) {
 
 // RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
 func (c *Catalog) RulesSince(bucket string) (since object.Version) {
-	c.store.View(func(v *tables.View) { since = rulesSince(v, bucket, new(c.Bucket(bucket))) })
+	c.store.View(func(v *tables.View) { since = rulesSince(v, bucket, new(mirrorOf(v).bucket(bucket))) })
 	return since
 }
 
@@ -86,7 +86,7 @@ func (c *Catalog) HeadersOf(bucket string, release object.Version) (text string,
 	var rules formerRules
 	prefix := formerRulesPrefix(bucket)
 	c.store.View(func(v *tables.View) {
-		if present := c.Bucket(bucket).Rules; present != nil {
+		if present := mirrorOf(v).bucket(bucket).Rules; present != nil {
 			rules = formerRules{Since: present.Since, Headers: present.Headers}
 		}
 		v.Ascend(releases, prefix+numberKey(release+1), func(key string, value []byte) bool {

@@ -37,8 +37,10 @@ func readFreedHosts(v *tables.View) freedHosts {
 }
 
 // HostFreed is a position since which a host name that is no bucket's has been so, or zero if it never was one's. It takes no lock.
-func (c *Catalog) HostFreed(host string) object.Version {
-	freed := c.buckets.Load().freed
+func (c *Catalog) HostFreed(host string) object.Version { return c.mirror().hostFreed(host) }
+
+func (m *mirror) hostFreed(host string) object.Version {
+	freed := m.buckets.freed
 	since, isKept := freed[host]
 	if !isKept && freed[anyHost] != 0 && object.IsHostName(host) {
 		return freed[anyHost]

@@ -82,12 +82,16 @@ func (s Summary) Here() Place { return Place{Position: s.Mark.Position, HistoryI
 
 // GivenUp reports whether a forced recovery gave a position up.
 func (c *Catalog) GivenUp(position object.Version) bool {
-	return slices.ContainsFunc(c.summary.Load().Gaps, func(g Gap) bool { return g.After < position && position < g.Before })
+	return c.mirror().summary.hasGivenUp(position)
+}
+
+func (s *Summary) hasGivenUp(position object.Version) bool {
+	return slices.ContainsFunc(s.Gaps, func(g Gap) bool { return g.After < position && position < g.Before })
 }
 
 // RecoveredSince reports whether there has been a forced recovery since a position.
 func (c *Catalog) RecoveredSince(position object.Version) bool {
-	return c.summary.Load().recoveredSince(position)
+	return c.mirror().summary.recoveredSince(position)
 }
 
 func (s *Summary) recoveredSince(position object.Version) bool {
@@ -98,19 +102,19 @@ func (s *Summary) recoveredSince(position object.Version) bool {
 // where a history span ends: at a recovery, or at what looked like any election, if the voters had been put back from a backup.
 func (c *Catalog) Interrupted(since object.Version, until uint64) (interrupted bool) {
 	c.store.View(func(v *tables.View) {
-		interrupted = since < c.summary.Load().HistorySpan.From && c.historyAt(v, since).LastTick <= until
+		interrupted = since < mirrorOf(v).summary.HistorySpan.From && historyAt(v, since).LastTick <= until
 	})
 	return interrupted
 }
 
 // PlaceOf is the place of a position that the catalogue has reached.
 func (c *Catalog) PlaceOf(position object.Version) (p Place) {
-	c.store.View(func(v *tables.View) { p = Place{Position: position, HistoryID: c.historyAt(v, position).ID} })
+	c.store.View(func(v *tables.View) { p = Place{Position: position, HistoryID: historyAt(v, position).ID} })
 	return p
 }
 
-func (c *Catalog) historyAt(v *tables.View, position object.Version) HistorySpan {
-	t := c.summary.Load().HistorySpan
+func historyAt(v *tables.View, position object.Version) HistorySpan {
+	t := mirrorOf(v).summary.HistorySpan
 	if position < t.From {
 		v.Ascend(historySpans, numberKey(position), func(_ string, value []byte) bool {
 			t = decode[HistorySpan](value)
@@ -132,7 +136,7 @@ type pastHistorySpans struct {
 
 // HistoryOf is the history span of a position that the catalogue has reached, or the zero one. It is cheap enough for every read.
 func (c *Catalog) HistoryOf(position object.Version) HistorySpan {
-	current := c.summary.Load().HistorySpan
+	current := c.mirror().summary.HistorySpan
 	if position >= current.From {
 		return current
 	}
@@ -150,34 +154,35 @@ func (c *Catalog) HistoryOf(position object.Version) HistorySpan {
 func (c *Catalog) loadPast() *pastHistorySpans {
 	past := new(pastHistorySpans)
 	c.store.View(func(v *tables.View) {
-		past.before = c.summary.Load().HistorySpan.ID
+		past.before = mirrorOf(v).summary.HistorySpan.ID
 		v.Ascend(historySpans, "", func(key string, value []byte) bool {
 			past.historySpans = append(past.historySpans, decode[HistorySpan](value))
 			past.lasts = append(past.lasts, object.Version(binary.BigEndian.Uint64([]byte(key))))
 			return true
 		})
-		c.past.Store(past)
+		c.remember(v, func() { c.past.Store(past) })
 	})
 	return past
 }
 
 // Relate says whether a place is in the catalogue's history.
 func (c *Catalog) Relate(p Place) (r Relation) {
-	c.store.View(func(v *tables.View) { r = c.relate(v, p) })
+	c.store.View(func(v *tables.View) { r = relate(v, p) })
 	return r
 }
 
-func (c *Catalog) relate(v *tables.View, p Place) Relation {
-	position := c.Position()
+func relate(v *tables.View, p Place) Relation {
+	s := &mirrorOf(v).summary
+	position := s.Mark.Position
 	if p.Position > position || position == 0 {
 		return Ahead
 	}
-	own := c.historyAt(v, p.Position).ID
+	own := historyAt(v, p.Position).ID
 	same := own == p.HistoryID
 	if own == 0 || p.HistoryID == 0 { // the epoch is all that there is to go by
 		same = object.Epoch(p.Position) == object.Epoch(position)
 	}
-	if same && !c.GivenUp(p.Position) {
+	if same && !s.hasGivenUp(p.Position) {
 		return Ours
 	}
 	return Foreign

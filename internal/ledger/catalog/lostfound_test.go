@@ -36,7 +36,7 @@ func TestOnlyAnswersNearAnElectionOutlastTheirTicketsAndTheOldestGoFirst(t *test
 
 	crowded := c.Summary()
 	crowded.Verdicts = maxVerdicts + 2 // the oldest is the format entry's
-	c.summary.Store(&crowded)
+	c.mirrorSummary(crowded)
 	pass(1)
 	if before() || !after() {
 		t.Errorf("remembered past the limit: the older %t, and the newer %t", before(), after())

@@ -13,30 +13,30 @@ import (
 
 const (
 	anyVersion object.Version = math.MaxUint64
-	// rowsPerView bounds how long a long listing keeps Apply, and the readers behind it, waiting.
+	// rowsPerView bounds how long a long listing keeps a flush waiting, and a snapshot in memory.
 	rowsPerView = 256
 	// pastQueries is the character after object.QueryMark.
 	pastQueries = " "
 )
 
 // Summary returns the small part of the catalogue.
-func (c *Catalog) Summary() Summary { return *c.summary.Load() }
+func (c *Catalog) Summary() Summary { return c.mirror().summary }
 
 // Position is the last entry applied. Whatever is read afterwards is at least that new.
-func (c *Catalog) Position() object.Version { return c.summary.Load().Mark.Position }
+func (c *Catalog) Position() object.Version { return c.mirror().summary.Mark.Position }
 
 // Roster returns the members.
-func (c *Catalog) Roster() *roster.Roster { return c.members.Load().roster }
+func (c *Catalog) Roster() *roster.Roster { return c.mirror().members.roster }
 
 // Revoked reports whether a box's certificate is no longer to be believed.
-func (c *Catalog) Revoked(box roster.Box) bool { return c.members.Load().gone[box].Revoked }
+func (c *Catalog) Revoked(box roster.Box) bool { return c.mirror().members.gone[box].Revoked }
 
 // Revocations counts the boxes that were revoked. It never falls.
 func (c *Catalog) Revocations() int { return len(c.RevokedBoxes()) }
 
 // RevokedBoxes lists them, in no order.
 func (c *Catalog) RevokedBoxes() (boxes []roster.Box) {
-	for box, e := range c.members.Load().gone {
+	for box, e := range c.mirror().members.gone {
 		if e.Revoked {
 			boxes = append(boxes, box)
 		}
@@ -45,12 +45,12 @@ func (c *Catalog) RevokedBoxes() (boxes []roster.Box) {
 }
 
 // Removed reports whether a box was removed or revoked.
-func (c *Catalog) Removed(box roster.Box) bool { return c.members.Load().gone[box].Removed }
+func (c *Catalog) Removed(box roster.Box) bool { return c.mirror().members.gone[box].Removed }
 
 // Unrevoked lists, in order, the boxes that were removed and not revoked.
 func (c *Catalog) Unrevoked() []roster.Box {
 	var left []roster.Box
-	for box, e := range c.members.Load().gone {
+	for box, e := range c.mirror().members.gone {
 		if !e.Revoked {
 			left = append(left, box)
 		}
@@ -79,9 +79,8 @@ func (c *Catalog) loadNewest(name object.Name) (object.Record, bool) {
 		default:
 			r = new(decode[object.Record](row))
 		}
-		// Remembering it inside the view keeps a newer version from slipping in between.
 		if r != nil {
-			c.newest.put(r)
+			c.remember(v, func() { c.newest.put(r) })
 		}
 	})
 	return valueOf(r)
@@ -192,7 +191,7 @@ func (c *Catalog) loadVersion(version object.Version) (object.Record, bool) {
 	return valueOf(r)
 }
 
-// rememberVersion gives a version's record, or nil. Remembering it inside a view keeps its erasure from slipping in between.
+// rememberVersion gives a version's record, or nil.
 func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *object.Record {
 	if r := c.versions.get(version); r != nil {
 		return r
@@ -202,7 +201,7 @@ func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *objec
 		return nil
 	}
 	r = withHolders(v, r)
-	c.versions.put(&r)
+	c.remember(v, func() { c.versions.put(&r) })
 	return &r
 }
 

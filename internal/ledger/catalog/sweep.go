@@ -21,7 +21,7 @@ const (
 	queuePrefix    = "q" // the ledger's time, a position, bucket → present
 	progressPrefix = "p" // bucket → progress
 
-	// sweepSteps bounds how long one entry keeps readers waiting, to a few milliseconds. A step is a look at a bucket or an event, or an erasure.
+	// sweepSteps bounds one entry's work, to a few milliseconds. A step is a look at a bucket or an event, or an erasure.
 	sweepSteps = 512
 	// eventsAtOnce are read from a timeline with one search.
 	eventsAtOnce = 64
@@ -121,11 +121,11 @@ func firstDue(v *tables.View, nowMs int64) (found string) {
 
 // NeedsSweep reports whether an OpSweep would have anything to do.
 func (c *Catalog) NeedsSweep() (needs bool) {
-	isHeld := c.ErasuresFrozen() || c.Alarm() != "" || c.summary.Load().awaitsFirstAttestation()
+	isHeld := c.ErasuresFrozen() || c.Alarm() != "" || c.mirror().summary.awaitsFirstAttestation()
 	c.store.View(func(v *tables.View) {
-		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, c.summary.Load().Time.ElapsedMs) != ""
+		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, mirrorOf(v).summary.Time.ElapsedMs) != ""
 	})
-	return needs || c.summary.Load().Ungrouped != 0
+	return needs || c.mirror().summary.Ungrouped != 0
 }
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.

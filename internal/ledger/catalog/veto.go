@@ -48,7 +48,7 @@ func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollbac
 // Vet gives the entry that is to stand for a request. The catalogue must have every earlier request of its subject.
 func (c *Catalog) Vet(request Command) Command {
 	var veto object.Reason
-	c.store.View(func(v *tables.View) { veto = vetoOf(v, c.Bucket(request.Key), request) })
+	c.store.View(func(v *tables.View) { veto = vetoOf(v, mirrorOf(v).bucket(request.Key), request) })
 	if seen := request.Premise.Revocations; seen != nil && *seen != c.Revocations() {
 		veto = object.ConditionFailed
 	}

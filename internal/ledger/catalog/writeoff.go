@@ -57,7 +57,7 @@ const (
 // EndingOf is for an upload that has no record, and never will. Its version, if it had one, was above a position.
 func (c *Catalog) EndingOf(upload object.UploadID, above object.Version) (ending Ending) {
 	c.store.View(func(v *tables.View) {
-		horizon := c.summary.Load().WriteOffs.Horizon
+		horizon := mirrorOf(v).summary.WriteOffs.Horizon
 		if v.Get(writeOffs, writeOffKey(upload)) != nil {
 			ending = WrittenOff
 		} else if horizon != 0 && above >= horizon {

@@ -61,7 +61,7 @@ func TestAnErasureThatTheCatalogueDoesNotListIsNeverTakenForARules(t *testing.T)
 	s.release("oldest", oldest.Version)
 	summary := s.Summary()
 	summary.WriteOffs.Erased += writeOffRingRows - 1 // as if the ring had gone round
-	s.summary.Store(&summary)
+	s.mirrorSummary(summary)
 	latest := s.upload(OpPublish, "latest", 3, object.Condition{})
 	s.release("latest", latest.Version)
 	same(t, "the oldest", s.endingOf(oldest), EndedUnknown)

@@ -68,8 +68,7 @@ func (s *Store) Branch(m Manifest) (*Store, error) {
 		return nil, s.mendAfter(err)
 	}
 	branch := new(Store)
-	branch.beginAt(c)
-	branch.rows.disk = &s.disk
+	branch.beginAt(c, &s.disk)
 	return branch, nil
 }
 
@@ -82,11 +81,11 @@ func (s *Store) Adopt(branch *Store, swapped func(*View)) error {
 	if err := s.commit((*saved)[0]); err != nil {
 		return s.mendAfter(err)
 	}
-	s.mu.Lock()
-	s.saved.Store(saved)
-	s.rows = branch.rows
-	swapped(&s.rows)
-	s.mu.Unlock()
+	s.Update(func(e *Edit) {
+		s.saved.Store(saved)
+		e.View = branch.rows
+		swapped(&e.View)
+	})
 	s.expected = nil
 	s.freePages()
 	return nil

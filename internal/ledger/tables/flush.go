@@ -61,11 +61,7 @@ func (s *Store) Saved() (manifests []Manifest) {
 }
 
 // Unsaved counts the checkpoints that wait for a Flush.
-func (s *Store) Unsaved() int {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return len(s.rows.cut)
-}
+func (s *Store) Unsaved() int { return len(s.shown.Load().cut) }
 
 // Flush makes every checkpoint that has been cut durable, in order.
 func (s *Store) Flush() error {
@@ -85,10 +81,9 @@ func (s *Store) Flush() error {
 }
 
 func (s *Store) saveNext() error {
-	s.mu.RLock()
-	last := checkpoint{note: (*s.saved.Load())[0].note, segments: s.rows.segments}
-	changes := s.rows.cut[0]
-	s.mu.RUnlock()
+	shown := s.shown.Load()
+	last := checkpoint{note: (*s.saved.Load())[0].note, segments: shown.segments}
+	changes := shown.cut[0]
 	segments, err := s.merge(last.segments, changes)
 	if err != nil {
 		return err
@@ -98,10 +93,10 @@ func (s *Store) saveNext() error {
 		return err
 	}
 	s.saved.Store(&[]checkpoint{next, last})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.rows.segments = segments
-	s.rows.cut = append([]*buffer(nil), s.rows.cut[1:]...) // in a new array, which does not hold on to the saved buffer
+	s.Update(func(e *Edit) {
+		e.segments = segments
+		e.cut = append([]*buffer(nil), e.cut[1:]...) // in a new array, which does not hold on to the saved buffer
+	})
 	return nil
 }
 
@@ -137,6 +132,7 @@ func (s *Store) leftOut(segments []*segment.Segment, changes *buffer) int {
 
 // freePages lets go of those that are neither in a saved checkpoint, nor expected.
 func (s *Store) freePages() {
+	s.awaitEarlierReaders()
 	wanted := packs.Set{}
 	maps.Copy(wanted, s.expected)
 	for _, c := range *s.saved.Load() {

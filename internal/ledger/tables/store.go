@@ -1,7 +1,7 @@
 // Package tables is an ordered store of rows: buffers in memory, over sorted and immutable segments on disk.
 //
-// A change is visible at once, and costs no write. The writer cuts the changes into checkpoints, and each is later merged
-// into the segments, while readers and the writer carry on. Nothing in that depends on time or chance, so stores that are
+// A change is visible at once, and costs no write. Readers wait for nothing: each has a snapshot.
+// The writer cuts the changes into checkpoints, and each is later merged into the segments, while readers and the writer carry on. Nothing in that depends on time or chance, so stores that are
 // given the same changes and cuts have the same pages, and one catches up with another by fetching those that it lacks.
 package tables
 
@@ -32,14 +32,24 @@ type Store struct {
 
 	// diskMu is taken before mu, by whatever changes the pages, or reads them for long.
 	diskMu sync.Mutex
+	closed bool // guarded by diskMu
 	// expected are the pages of other stores' checkpoints that are being gathered. It is guarded by diskMu.
 	expected packs.Set
 	// saved has the checkpoint that is on the disk, and after it the one before, if its pages are still kept. It changes under diskMu.
 	saved atomic.Pointer[[]checkpoint]
 
-	mu     sync.RWMutex
-	rows   View
-	closed bool
+	// mu is held by whatever changes rows, which only its holder may read. Others read shown.
+	mu    sync.Mutex
+	rows  View
+	shown atomic.Pointer[snapshot]
+}
+
+// A snapshot is the rows as they were after some change.
+type snapshot struct {
+	View
+	// pin is held by the readers of every snapshot since pages were last freed. Whoever frees more
+	// shows a snapshot with a new pin, and then takes the old one for good.
+	pin *sync.RWMutex
 }
 
 // Open opens or creates a Store, and migrates an earlier build's. It fails if another process has it open.
@@ -56,22 +66,48 @@ func Open(path string) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), folder.Close())
 	}
-	s.beginAt(found)
+	s.beginAt(found, &s.disk)
 	return s, nil
 }
 
 // beginAt makes a checkpoint all that the store has.
-func (s *Store) beginAt(c checkpoint) {
+func (s *Store) beginAt(c checkpoint, disk *segment.Disk) {
 	s.saved.Store(&[]checkpoint{c})
-	s.rows = View{disk: &s.disk, segments: c.segments, fresh: new(buffer)}
+	s.rows = View{disk: disk, segments: c.segments, fresh: new(buffer)}
+	s.showLocked(new(sync.RWMutex))
 }
 
-// View runs read on one consistent state. Keep it short: changes wait for it.
-func (s *Store) View(read func(*View)) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	read(&s.rows)
+// showLocked makes the rows visible. pin is the last snapshot's if it is nil.
+func (s *Store) showLocked(pin *sync.RWMutex) {
+	if pin == nil {
+		pin = s.shown.Load().pin
+	}
+	next := &snapshot{View: s.rows, pin: pin}
+	next.fresh = &buffer{Table: s.rows.fresh.Snapshot()}
+	s.shown.Store(next)
 }
+
+// awaitEarlierReaders returns once every reader has the present segments, or later ones.
+func (s *Store) awaitEarlierReaders() {
+	s.mu.Lock()
+	earlier := s.shown.Load().pin
+	s.showLocked(new(sync.RWMutex))
+	s.mu.Unlock()
+	earlier.Lock()
+}
+
+// View runs read on one consistent state. It waits for no change, and no change waits for it.
+func (s *Store) View(read func(*View)) {
+	shown := s.shown.Load()
+	for !shown.pin.TryRLock() { // so a later snapshot has been shown
+		shown = s.shown.Load()
+	}
+	defer shown.pin.RUnlock()
+	read(&shown.View)
+}
+
+// Mirror is the present View's.
+func (s *Store) Mirror() any { return s.shown.Load().Mirror }
 
 // Update runs change alone. What it writes becomes visible together.
 func (s *Store) Update(change func(*Edit)) {
@@ -80,20 +116,17 @@ func (s *Store) Update(change func(*Edit)) {
 	e := Edit{View: s.rows}
 	change(&e)
 	s.rows = e.View
+	s.showLocked(nil)
 }
 
 // Export runs read on one consistent state, which stays put while changes go on. Flushes wait for it.
 func (s *Store) Export(read func(*View) error) error {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	s.mu.Lock()
-	v := s.rows
-	v.fresh = &buffer{Table: v.fresh.Clone()}
-	s.mu.Unlock()
 	if s.closed {
 		return fmt.Errorf("export %s: %w", s.path, os.ErrClosed)
 	}
-	return read(&v)
+	return read(&s.shown.Load().View)
 }
 
 // HaveEarlierReadsEnded is as in segment.Disk. It takes no lock.
@@ -106,9 +139,8 @@ func (s *Store) DiskBytes() int64 { return s.disk.Packs.Bytes() }
 func (s *Store) Close() error {
 	s.diskMu.Lock()
 	defer s.diskMu.Unlock()
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.closed = true
-	s.rows.segments = nil
+	s.Update(func(e *Edit) { e.segments = nil })
+	s.awaitEarlierReaders()
 	return s.disk.Packs.Close()
 }

@@ -21,6 +21,9 @@ type buffer struct {
 
 // A View reads the buffers and the segments as one. Do not modify the values that it returns.
 type View struct {
+	// Mirror is whatever the writer keeps in step with the rows. Readers get both at one instant.
+	Mirror any
+
 	disk *segment.Disk
 	// Both slices have the oldest first. They are replaced, and never modified.
 	segments []*segment.Segment
