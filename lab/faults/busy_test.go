@@ -4,12 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/lab/faults/judge"
+	"harborline.example/tidewater/lab/harness"
 )
 
 var busyFor = flag.Duration("busy-for", time.Minute, "how long the busy soak's storm and its publishes last")
@@ -19,8 +21,8 @@ var busyFor = flag.Duration("busy-for", time.Minute, "how long the busy soak's s
 func TestSoakAtFiveHundredPublishesASecond(t *testing.T) {
 	const (
 		perSecond = 500
-		// maxOpen bounds the publishes that wait at boxes which are paused or cut off.
-		maxOpen = 2000
+		// maxOpen bounds the publishes that wait at a box which is paused or cut off. The rest go to others.
+		maxOpen = 400
 		// calm is how long the publishes go on before the storm, and must all be acknowledged.
 		calm = 5 * time.Second
 	)
@@ -31,20 +33,23 @@ func TestSoakAtFiveHundredPublishesASecond(t *testing.T) {
 	publishFor := func(length time.Duration) {
 		var publishes sync.WaitGroup
 		defer publishes.Wait()
-		open := make(chan struct{}, maxOpen)
+		open := map[*harness.Box]*atomic.Int32{}
+		for _, b := range tr.Boxes {
+			open[b] = new(atomic.Int32)
+		}
 		began := time.Now()
 		for i := range int(perSecond * length / time.Second) {
 			time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / perSecond)))
-			select {
-			case open <- struct{}{}:
-			default:
+			willing := slices.DeleteFunc(tr.running(), func(b *harness.Box) bool { return open[b].Load() >= maxOpen })
+			if len(willing) == 0 {
 				continue
 			}
-			b := tr.somewhere(random)
+			b := pick(random, willing)
+			open[b].Add(1)
 			w := judge.Write{Kind: judge.Put, Name: fmt.Sprint("busy/", sent.Add(1))}
 			size := random.IntN(1000)
 			publishes.Go(func() {
-				defer func() { <-open }()
+				defer open[b].Add(-1)
 				if w := tr.write(b, w, size, ""); w.Acknowledged() {
 					acknowledged.Add(1)
 				}

@@ -14,6 +14,10 @@ import (
 //
 // Only routine entries are passed on early. Any other might revoke the box that asks for it.
 
+// maxAwaitedEntries is the longest run that is passed on early. A longer one is a catch-up or a
+// batch, and isn't worth decoding twice.
+const maxAwaitedEntries = 256
+
 // A heardRun is the run that is being synced, and the position that it follows.
 type heardRun struct {
 	after object.Version
