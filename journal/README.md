@@ -71,6 +71,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [deletions](deletions.md): every place that deletes a file or a ledger, and its proof
 - [copysets](copysets.md): a repair is one entry for each set
 - [catalogue-store](catalogue-store.md): hashed segments, against Pebble and bbolt
+- [catalogue-snapshots](catalogue-snapshots.md): readers that wait for no change
 - [expected-demand](expected-demand.md): leases in placement, in place of a fourth repair loop
 - [where-the-time-goes](where-the-time-goes.md): 4,000 boxes, machine by machine
 - [convoy](convoy.md): why a box that was short of CPU stayed stuck
