@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // A FileSystem is a small ext4 that holds one box's data. It is mounted in a shell's own mount namespace, and reached
@@ -121,4 +122,17 @@ func (f *FileSystem) Hang(folder string) (release func()) {
 	release = sync.OnceFunc(func() { Must(f.t, f.run("exec 3>&- && umount -cinl "+at)) })
 	f.t.Cleanup(release) // ahead of the network's end, which would wait for the box
 	return release
+}
+
+// StartInAnotherBoot starts a dead box, and shows it another boot of the kernel, as after a power cut.
+func (b *Box) StartInAnotherBoot() {
+	bootID := filepath.Join(b.t.TempDir(), "boot_id")
+	Must(b.t, os.WriteFile(bootID, fmt.Appendf(nil, "00000000-0000-4000-8000-%012x\n", time.Now().UnixMicro()%(1<<48)), 0o644))
+	const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`
+	if b.Argv[0] == "unshare" && b.Argv[4] == script {
+		b.Argv[5] = bootID
+	} else {
+		b.Argv = append([]string{"unshare", "--mount", "sh", "-c", script, bootID}, b.Argv...)
+	}
+	b.Start()
 }
