@@ -2,6 +2,7 @@ package box
 
 import (
 	"context"
+	"math/bits"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -55,6 +56,7 @@ func (b *box) trimMemory(ctx context.Context) error {
 	atLastCheck := samples[0].Value.Uint64()
 	atLastTrim := uint64(0)
 	mostCached := int64(0)
+	busyTrims := 0
 	for sample := 1; sleep.Tick(ctx, trimEvery/samplesPerTrim); sample++ {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
@@ -66,6 +68,14 @@ func (b *box) trimMemory(ctx context.Context) error {
 		}
 		if sample%samplesPerTrim != 0 {
 			continue
+		}
+		if busy {
+			busyTrims++
+		} else {
+			busyTrims = 0
+		}
+		if busyTrims > 1 && bits.OnesCount(uint(busyTrims)) == 1 { // ever less often, since those tables soon stop growing
+			tune.HugeRuntime()
 		}
 		if !busy && allocated-atLastTrim+uint64(mostCached-cached) > trimWorthBytes {
 			b.heap.UseHugePages(0)
