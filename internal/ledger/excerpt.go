@@ -75,7 +75,7 @@ func (l *Ledger) newExcerpts() *consult.Service {
 		Signer:     l.config.Signer,
 		Catalog:    l.catalog,
 		Parent:     l.follower.Parent,
-		CompleteAt: l.replica.Lease.AsOf,
+		CompleteAt: l.replica.Lease.Proven,
 		Origin:     l.replica.Origin,
 		Path:       filepath.Join(dir, "excerpts"),
 		Log:        l.config.Log,

@@ -198,6 +198,10 @@ func (n *network) config(box roster.Box) ledger.Config {
 	if m, has := n.machines.Load(box); has {
 		c.Wall = m.(*machine).wall
 		c.BootDate.Uptime = m.(*machine).uptime
+		if m.(*machine).keepsDate {
+			c.BootDate.Path = c.Dir + ".date"
+			c.BootDate.Boot = m.(*machine).booted.String()
+		}
 	}
 	if dir, has := n.noteDirs.Load(box); has {
 		c.NoteDir = dir.(string)

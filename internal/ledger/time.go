@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -50,7 +51,8 @@ func (cal *Calendar) keepDate() error {
 	if !d.Current {
 		return nil
 	}
-	return cal.bootDate.Keep(d.Earliest)
+	slowness := d.Earliest.Sub(cal.config.Wall())
+	return errors.Join(cal.bootDate.Keep(d.Earliest), cal.bootDate.KeepSlowness(slowness))
 }
 
 // Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
@@ -69,7 +71,16 @@ func (cal *Calendar) Now() time.Time {
 // Latest is Now for a decision that grants something until a date. When this box's own clock is wrong, Now is behind
 // the truth, and nothing says by how much. Then Latest is the latest that it could be, which may be centuries on.
 func (cal *Calendar) Latest() time.Time {
-	return latest(cal.date(), cal.config.Wall(), cal.config.BootDate.StoodStill)
+	d := cal.date()
+	own := cal.config.Wall()
+	believed := latest(d, own, cal.config.BootDate.StoodStill)
+	if slowness := cal.bootDate.WasSlowBy(); !d.Current && slowness > 0 {
+		// The date that it was measured against was itself late, by up to the tolerance.
+		if corrected := own.Add(slowness).Add(replica.ClockTolerance); corrected.After(believed) {
+			return corrected
+		}
+	}
+	return believed
 }
 
 func latest(d replica.Date, own time.Time, stoodStill func() bool) time.Time {

@@ -18,6 +18,7 @@ import (
 type machine struct {
 	booted     time.Time
 	clockAhead time.Duration
+	keepsDate  bool
 	suspended  atomic.Int64
 	// stepped is how far the wall clock has been set forward since the boot.
 	stepped atomic.Int64
@@ -179,6 +180,39 @@ func TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate(t *te
 					ahead := time.Until(n.at(box).Latest())
 					if ahead < 0 || ahead > 30*time.Second || isCurrent {
 						n.Errorf("%s ends links %v early; its date is current: %t", box, ahead, isCurrent)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAClockThatWasKnownToBeSlowProlongsNoLinkAfterARebootInACut(t *testing.T) {
+	const slowBy = 2 * time.Minute
+	for name, c := range map[string]struct{ before, after []time.Duration }{
+		"it stays slow":        {before: []time.Duration{-slowBy}, after: []time.Duration{-slowBy, -slowBy}},
+		"it was set meanwhile": {before: []time.Duration{-slowBy, 0}, after: []time.Duration{0}},
+		"it was fast":          {before: []time.Duration{time.Hour}, after: []time.Duration{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, shape{sites: 4, boxes: 1, trusted: oneOrdinarySite.trusted}, func(n *network) {
+				const kiosk = "s3-0"
+				bootAfter := func(off, clockAhead time.Duration) {
+					n.kill(kiosk)
+					time.Sleep(off)
+					n.machines.Store(roster.Box(kiosk), &machine{booted: time.Now(), clockAhead: clockAhead, keepsDate: true})
+					n.start(kiosk)
+					time.Sleep(2 * voting.LedgerTick)
+				}
+				for _, clockAhead := range c.before {
+					bootAfter(0, clockAhead)
+				}
+				n.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from != kiosk && to != kiosk })
+				for _, clockAhead := range c.after {
+					bootAfter(2*slowBy, clockAhead)
+					early := time.Until(n.at(kiosk).Latest())
+					if early < 0 || early > time.Minute || clockAhead == 0 && early != 0 {
+						n.Errorf("it ends links %v early", early)
 					}
 				}
 			})

@@ -397,3 +397,58 @@ func TestACrowdOfOtherNamesDoesNotMakeALateBoxServeAnErasedVersion(t *testing.T)
 		t.Error(served)
 	}
 }
+
+func TestABoxThatIsCutOffAgainGoesBackToAnOldRuleAtNoHostName(t *testing.T) {
+	playScene(t, func(s *scene) {
+		var files []object.Version
+		for _, key := range keys {
+			files = append(files, s.publish(object.Name("blue/"+key), true).Version)
+		}
+		deploy := func(redirects string) {
+			site := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: redirects}}
+			_, err := s.at.ledger.Deploy(s.Context(), "blue", files, site, "", 0)
+			s.must(err)
+			time.Sleep(version.VisibleIn)
+		}
+		s.configure("blue", object.BucketChange{Hosts: &hosts})
+		deploy("/same /index.html 302\n/offer /old 302")
+		s.expect(hosts[1], "/offer", http.StatusFound)
+		s.expect(hosts[1], "/terms.txt", http.StatusOK)
+		s.expect(hosts[1], "/help.html", http.StatusOK)
+		s.starve(s.laggards())
+		deploy("/same /index.html 302\n/offer /new 301\n/terms.txt /new 301")
+		s.expect(hosts[0], "/offer", http.StatusMovedPermanently)
+		s.expect(hosts[0], "/terms.txt", http.StatusMovedPermanently)
+		s.inSecondCut(func() {
+			s.expect(hosts[0], "/offer", http.StatusMovedPermanently)
+			s.expect(hosts[1], "/same", http.StatusFound)
+			s.expect(hosts[1], "/help.html", http.StatusOK)
+			for _, path := range []string{"/offer", "/terms.txt"} {
+				got := s.late.ask(probe{method: "GET", host: hosts[1], path: path})
+				if got.status != http.StatusMovedPermanently && got.status != http.StatusServiceUnavailable {
+					s.Errorf("%s got %+v", path, got)
+				}
+			}
+		})
+	})
+}
+
+func TestABoxThatLosesItsLedgerKeepsWhatItWasTold(t *testing.T) {
+	playScene(t, func(s *scene) {
+		const path = "/blue/terms.txt"
+		s.expect(address, "/blue/help.html", http.StatusOK) // so that it has a copy
+		s.expect(address, path, http.StatusOK)
+		s.starve(s.laggards())
+		s.remove("blue/terms.txt")
+		time.Sleep(version.VisibleIn)
+		s.expect(address, path, http.StatusNotFound)
+		s.world.IsolateSites(s.late.Site) // its site-mate can give it back all that its ledger had
+		s.cutPower(s.late)
+		s.must(os.RemoveAll(s.pathOf(s.late, "ledger")))
+		s.start(s.late)
+		s.inSecondCut(func() {
+			s.expect(address, path, http.StatusNotFound)
+			s.expect(address, "/blue/help.html", http.StatusOK)
+		})
+	})
+}

@@ -146,11 +146,16 @@ func (g *Gate) admitAsShown(name object.Name, p api.Proof) (isPrivate bool, err 
 
 // shown is what excerpts that are newer than the gate's view have said of a name, and of tokens.
 func (g *Gate) shown(name object.Name) (isPrivate bool, revoked []string) {
-	if g == nil || g.cfg.Shown == nil {
-		return false, nil
-	}
-	shown := g.cfg.Shown(name.Bucket(), max(g.asOf, g.cfg.Position()))
+	shown := g.Shown(name.Bucket())
 	return shown.Settings != nil && shown.Settings.IsPrivate(name), shown.Revoked
+}
+
+// Shown is what excerpts that are newer than the gate's view have said of a bucket.
+func (g *Gate) Shown(bucket string) object.Shown {
+	if g == nil || g.cfg.Shown == nil {
+		return object.Shown{}
+	}
+	return g.cfg.Shown(bucket, max(g.asOf, g.cfg.Position()))
 }
 
 // admit also reports whether it was a link that covered the name. What a request says outright counts before its cookies.

@@ -61,6 +61,20 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 	return !catalog.Fresh(ctx), nil
 }
 
+// goesBackFromRule reports whether another request's excerpt has newer rules than this view, which
+// treat a path otherwise whatever files there are.
+func (fe *Frontend) goesBackFromRule(a *ask) bool {
+	shown := fe.cfg.Gate.Shown(a.site.Bucket).Settings
+	if shown == nil {
+		return false
+	}
+	newer := site.Site{Host: a.site.Host}
+	newer.Release = &fe.shownReleases.Of(fe.cfg.Catalog, a.site.Bucket, shown.Release, shown.Rules).Release
+	was := a.site.Route(a.path)
+	now := newer.Route(a.path)
+	return was != now && (was.AlwaysApplies() || now.AlwaysApplies())
+}
+
 func errNotHeardOf(seen object.Version) error {
 	return object.Refuse(object.NotNow, "this box has not yet heard of version %d; try again, or try another box", seen)
 }

@@ -144,6 +144,11 @@ func (fe *Frontend) open(ctx context.Context, w http.ResponseWriter, a *ask, fro
 	default:
 		l.answer, err = fe.openInPlace(ctx, a, l)
 	}
+	if a.site.Bucket != "" && fe.goesBackFromRule(a) && (err == nil || isNotFound(err)) {
+		discard(&l.answer)
+		l.answer = api.Answer{}
+		return object.ErrTooFarBehind
+	}
 	if l.resolved.IsInDoubt && len(a.target.Passed) > 0 {
 		err = markStale(&l.answer, err)
 	}

@@ -66,7 +66,7 @@ type Frontend struct {
 	releases *parsedReleases
 	// The releases of excerpts, and former ones, are apart, so that they don't make the next read
 	// parse the box's present rules again.
-	excerptReleases, formerReleases *parsedReleases
+	excerptReleases, shownReleases, formerReleases *parsedReleases
 	// shed and siteShed are nearly every answer of a flooded box, whose reads have only the CPU that
 	// they leave.
 	shed, siteShed reply.Prepared
@@ -79,6 +79,7 @@ func New(cfg Config) *Frontend {
 		cfg:             cfg,
 		releases:        new(parsedReleases),
 		excerptReleases: &parsedReleases{isOfExcerpts: true},
+		shownReleases:   new(parsedReleases),
 		formerReleases:  new(parsedReleases),
 		shed:            reply.Prepare(admission.ErrShed),
 		siteShed:        reply.Prepare(admission.ErrSiteShed),

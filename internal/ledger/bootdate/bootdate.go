@@ -40,8 +40,11 @@ type record struct {
 	UptimeMs int64
 }
 
-func (r record) bytes() []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, r) // fails only for a type of no fixed size
+func (r record) bytes() []byte { return checked(r) }
+
+// checked is a value and its checksum.
+func checked(value any) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, value) // fails only for a type of no fixed size
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
@@ -49,7 +52,8 @@ func (r record) bytes() []byte {
 type File struct {
 	cfg Config
 	// found is when the kernel started, according to an earlier process, or zero. saved is the same as last written.
-	found, saved time.Time
+	found, saved                 time.Time
+	foundSlowness, savedSlowness time.Duration
 }
 
 // Open reads the file. One that is missing, damaged or from another boot says nothing.
@@ -58,6 +62,8 @@ func Open(cfg Config) *File {
 	if !f.usable() {
 		return f
 	}
+	f.foundSlowness = readSlowness(cfg.slownessPath())
+	f.savedSlowness = f.foundSlowness
 	data, _ := os.ReadFile(cfg.Path)
 	var r record
 	_, err := binary.Decode(data, binary.BigEndian, &r)

@@ -61,7 +61,7 @@ type Config struct {
 	Parent func() roster.Box
 	// IsCurrent reports whether this box is trusted, and had everything no more than MaxLag ago.
 	IsCurrent func() bool
-	// CompleteAt is the last time by which the catalogue is known to have all that was committed.
+	// CompleteAt is the last time by which the catalogue is proven, by trusted boxes alone, to have all that was committed.
 	CompleteAt func() time.Time
 	// Origin tells this ledger from any other.
 	Origin func() uint64

@@ -30,7 +30,7 @@ type Progress struct {
 }
 
 // A progressRecord is the file's content, before a checksum. It is overwritten in place, within
-// one sector. A birthRecord follows it.
+// one sector. A birthRecord and a loanRecord follow it.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -49,6 +49,7 @@ type progressFile struct {
 	file   *os.File // nil if there is none
 	record progressRecord
 	birth  birth
+	loan   loanRecord // never changed
 	// mayCarry is set while the record on the disk, or the slot that is not next, covers all that has been shown.
 	mayCarry bool
 	nextSlot int
@@ -75,6 +76,7 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	} else {
 		rest = nil
 	}
+	f.loan, _, _ = cutChecked[loanRecord](rest[min(loanOffset, len(rest)):])
 	if !p.isThisBoot(f.record) {
 		f.record.Boot = p.bootMark()
 		f.record.Written = f.record.Synced
@@ -141,7 +143,10 @@ func (f *progressFile) writeRecordLocked(origin uint64, position object.Version)
 	if f.file == nil {
 		return nil
 	}
-	_, err := f.file.WriteAt(appendChecked(appendChecked(nil, f.record), f.birth.record()), 0)
+	beforeLoan := make([]byte, loanOffset)
+	copy(beforeLoan, appendChecked(nil, f.birth.record()))
+	data := append(appendChecked(nil, f.record), beforeLoan...)
+	_, err := f.file.WriteAt(appendChecked(data, f.loan), 0)
 	return err
 }
 

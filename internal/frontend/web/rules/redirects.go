@@ -42,6 +42,9 @@ type Route struct {
 	Host, Path, Query, Fragment string
 }
 
+// AlwaysApplies reports whether the route holds even where its path has a file.
+func (r Route) AlwaysApplies() bool { return r.Force || r.Status != 0 && !r.ServesFile() }
+
 // ServesFile reports whether Path is one of the site's files, to be served with Status. Otherwise the route is a redirect, or none.
 func (r Route) ServesFile() bool { return servesFile(r.Status) }
 
