@@ -6,7 +6,7 @@
 
 **Cause.** After a reboot, only the box's own clock says how long it was off.
 
-**Open. For a box that is alone, no fix keeps both promises.** Take a box that was off for a minute with a right clock, and one that was off for an hour with a clock that lost 59 minutes. In a cut their disks, clocks and messages are the same.
+**The limit. For a box that is alone, no fix keeps both promises.** Take a box that was off for a minute with a right clock, and one that was off for an hour with a clock that lost 59 minutes. In a cut their disks, clocks and messages are the same.
 The first must honour a link with half an hour left, and the second must refuse it. A clock that is behind the box's last date is known to be wrong, and gets 503. [Other sources of the date](../date-through-a-restart.md) were weighed.
 A certificate that was revoked meanwhile is the same: nothing that reaches the box shows it.
 
@@ -15,9 +15,13 @@ That date is neither stored nor passed on. A liar prolongs nothing, and only spo
 
 **Narrowed again.** A machine with no hardware clock, or a flat one, now knows that. It gives 503 to every link until NTP has set its clock, or a trusted box has given it the date. It goes by
 `/sys/class/rtc`, the signs of a hypervisor, and `adjtimex`. Where the kernel shows nothing, the clock is believed. This was tried only on made-up files, and on one virtual machine.
-What is left is a hardware clock that runs, and is wrong. Nobody has yet tried to refute that rest.
+
+**And again,** by a second check. The two machines above differ if the clock was slow *before* the stop, since the box measured that. Going by the last error had been rejected, because a fast
+clock that is put right would then prolong links. But only slowness need be kept, and only to refuse. It is synced in `date.slow`, and a clock that is right writes nothing.
+What stands is time that is lost after the box last had the date.
 
 **Test.** `TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate`, `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` and `TestAMachineLacksAClockOnlyIfItsKernelShowsThat` pass.
-`TestAHardwareClockThatRanSlowWhileItsMachineWasOffProlongsNoLink` has the two machines above, and is expected to fail.
+So do `TestAClockThatWasKnownToBeSlowProlongsNoLinkAfterARebootInACut`, where links had lasted 2 minutes too long, and `TestAMachineWithARightClockHonoursAGoodLinkAfterARebootInACut`.
 
 **Cost.** For its first minute, a box that has no date polls one more site-mate in each round. A machine with no clock that reboots in a cut serves no link.
+One whose slow clock was set just then gives 503 to links that end within that error and 30 s.

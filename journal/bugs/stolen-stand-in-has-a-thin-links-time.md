@@ -1,4 +1,4 @@
-# stolen-stand-in-has-a-thin-links-time: a thief slows a repair by more than the minute that is promised
+# stolen-stand-in-has-a-thin-links-time: a thief slows a repair by more than the minute that was promised
 
 **Found by** the developer of [the deadline](stolen-stand-in-is-always-still-fetching.md).
 
@@ -7,7 +7,7 @@
 **Cause.** It gets the time of the thinnest link that an honest box would not give up on, and gets it twice, since the leader takes no co-holder's word for the wait.
 There is no deadline without a leader, or once a copyset has six former holders.
 
-**Open, and no deadline would make the data safer.** A thief that says that it is still fetching costs one real copy, and `status` shows that. The same thief can instead run the honest program,
+**A limit, since no deadline would make the data safer.** A thief that says that it is still fetching costs one real copy, and `status` shows that. The same thief can instead run the honest program,
 fetch at full speed, and delete the copy when it likes. Until then it sends what an honest box would, so it meets every deadline and passes every challenge. That too costs one real copy, for as long as it likes,
 and nothing shows it. [Security](../../docs/SECURITY.md) already states that limit, and trusted boxes' two copies are the answer to both.
 
@@ -17,8 +17,9 @@ and nothing shows it. [Security](../../docs/SECURITY.md) already states that lim
 | A shorter deadline | It also replaces honest boxes on thin links, and throws their work away. |
 | A second stand-in after a minute, beside the first | Every large repair would be made twice, just when links are short of room. |
 
-This argument is its author's, and nobody has yet tried to refute it. If it stands, "a repair by about a minute" in SECURITY.md must be corrected.
+An independent check tried two more. To pass over a box that is slower than its link has been goes by the thief's own past. To have the sources report how much it has fetched is a proof of progress.
+Stalling gives a thief no copyset, and no time, that the lie does not. So SECURITY.md now gives the real delay.
 
-**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` and `TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies` are expected to fail.
+**Test.** `TestAStolenStandInIsReplacedWithinTwoMinutesAndTwoForEachMegabyte` and `TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy`.
 
 **Cost.** None.

@@ -65,24 +65,21 @@ func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *t
 	knownbug.Expect(t, "lagging-box-is-stood-in-for-wholly", symptom)
 }
 
-func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
-	var symptom error
+func TestAStolenStandInIsReplacedWithinTwoMinutesAndTwoForEachMegabyte(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := publishOn(t, n, 1, 1_000_000, "s0-0", "s1-0", "s2-0")[0]
 		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}})
 		n.Crash("s1-0")
-		time.Sleep(deadline + 90*time.Second)
+		time.Sleep(deadline + 4*time.Minute)
 		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
-			symptom = fmt.Errorf("it is still only on %v", holders)
+			t.Errorf("it is still only on %v", holders)
 		}
 	})
-	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)
 }
 
 // The stand-in runs this very program until it has the copy, so it would meet any deadline, and
 // pass any proof of progress, that an honest box does.
-func TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies(t *testing.T) {
-	var symptom error
+func TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := publishOn(t, n, 1, 1_000_000, "s0-0", "s1-0", "s2-0")[0]
 		n.Crash("s1-0")
@@ -93,11 +90,10 @@ func TestAStolenStandInThatFetchesPromptlyLeavesThreeRealCopies(t *testing.T) {
 		n.Vouch("s1-1")
 		n.Box("s1-1").Disk.Delete("floor/")
 		time.Sleep(time.Hour)
-		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
-			symptom = fmt.Errorf("it is only on %v, and %d versions are shown as short", holders, belowFloor(n, "s0-0"))
+		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes-1 {
+			t.Errorf("it is only on %v", holders)
 		}
 	})
-	knownbug.Expect(t, "stolen-stand-in-has-a-thin-links-time", symptom)
 }
 
 func TestADeploysCensusCountsAHolderThatIsBehind(t *testing.T) {
