@@ -57,6 +57,8 @@ type network struct {
 	boxes []*box
 	// readyHits counts the reads that got a ready answer.
 	readyHits atomic.Int64
+	// isWithheld, if it is set before starve, says which other messages the starved sites lose.
+	isWithheld func(peer.Message) bool
 }
 
 type box struct {
@@ -198,6 +200,9 @@ func (n *network) starve(boxes []*box) {
 			Bare bool `cbor:"3,keyasint"`
 		}
 		isStarved := sites[from] != "" && sites[from] != sites[to]
+		if isStarved && n.isWithheld != nil && n.isWithheld(m) {
+			return false
+		}
 		return !isStarved || m.Kind != peer.KindLedgerPoll || cbor.Unmarshal(m.Body, &poll) != nil || poll.Bare
 	})
 	time.Sleep(2 * time.Second) // for the polls that are being held

@@ -1,6 +1,7 @@
 package doors
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A scene has one ordinary box that will lag.
@@ -450,5 +452,21 @@ func TestABoxThatLosesItsLedgerKeepsWhatItWasTold(t *testing.T) {
 			s.expect(address, path, http.StatusNotFound)
 			s.expect(address, "/blue/help.html", http.StatusOK)
 		})
+	})
+}
+
+func TestAParentThatAnswersOnlyAboutTokensCannotHaveADeletedFileServed(t *testing.T) {
+	playScene(t, func(s *scene) {
+		const path = "/blue/terms.txt"
+		s.expect(address, path, http.StatusOK)
+		s.isWithheld = func(m peer.Message) bool {
+			return m.Kind == peer.KindLedgerExcerpt && !bytes.Contains(m.Body, []byte("-/"))
+		}
+		s.starve(s.laggards())
+		s.remove("blue/terms.txt")
+		time.Sleep(version.VisibleIn)
+		for range 4 {
+			s.expect(address, path, http.StatusServiceUnavailable)
+		}
 	})
 }
