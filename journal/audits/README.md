@@ -23,3 +23,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [undo-origins-trash-and-floods](undo-origins-trash-and-floods.md): those mechanisms, and retries across deploys, on real boxes
 - [late-boxes](late-boxes.md): real boxes that are far behind, by every door, in mid-upgrade, in a crowd and in a second cut
 - [stewards-beats-and-format-6](stewards-beats-and-format-6.md): real boxes whose stewards fail, in an upgrade, a recovery and with no leader
+- [late-boxes-limits-and-changed-tests](late-boxes-limits-and-changed-tests.md): what a late box remembers, the last two limits, and the tests that changed since `ba784d13`

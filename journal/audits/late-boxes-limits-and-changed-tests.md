@@ -1,0 +1,45 @@
+# What a late box remembers, two limits, and the tests that changed
+
+An independent check, on crowded cores. It covers the changes from `ba784d13` to `f7cc96f5`.
+
+## Late boxes
+Each of these is mended, with a test that failed before.
+
+| what broke | fix |
+| --- | --- |
+| A box that `3984dbec` had lent a deletion was upgraded in a cut, and served the deleted file. Shown on real boxes, with `ba784d13`. | It answers 503 until its catalogue reaches the loans' position, which `progress` has. Reading the loans would serve more, but needs their whole format. |
+| In a second cut, a site's second host name gave a redirect that the first had shown to be replaced. | A path is refused if newer rules redirect or force it otherwise. Other paths are served. |
+| A box forgot its excerpts by a lease that includes 2 s of a parent's word. Found by reading, and tested only at the lease. | It goes by what trusted boxes have proved. |
+
+These held on real boxes, once each: a revoked token got 401 at the admin port and the console while late, in a second cut and after `SIGKILL`, and an emptied data directory gave 503 until the heal.
+In simulated time a lost ledger kept its excerpts, and a parent that passed only the answers about tokens had nothing old served. It can have reads refused, which SECURITY.md now says.
+
+Only read: a recovery, a full or read-only credentials folder, the sweep for stand-ins, and `sys/barge`. That lock loses no wake-up, since each unlock that sees a waiter leaves a token. It has no bound on a wait, by design,
+but none of its users spins on it. NAT was not tried.
+
+What is not remembered: across a recovery, or from the older build, a box is told only that something has changed. Cut off again, it serves what it had, marked stale, as one that was never told.
+At a URL that no excerpt covers, so it does with `_headers`, CORS and rules that are not forced.
+
+## Two limits
+[The slow clock](../bugs/k40-slow-clock-prolongs-a-link.md) was refuted in part, and that part is mended. [The stolen stand-in](../bugs/stolen-stand-in-has-a-thin-links-time.md) stands.
+Their three tests that were expected to fail now test the stated limits. Nobody else has checked those.
+
+## Changed tests
+The rest are as strict as before, or stricter.
+
+| test | verdict |
+| --- | --- |
+| `lab/sim`'s `mayHold` | Stricter for erasures, and looser for a failed upload, whose file is now copied to a second trusted box. It took any box's having missed the end as an excuse, and now takes only a trusted one's. 100 seeds pass. |
+| An unnamed copy on any box | It was expected to fail, so nothing that held is lost. Its successor asks less: any possible stand-in, in 30 s. A rescued copy that recruits none is still missed, and no test shows that. |
+| The census's wait of 3 s | Right. It is for the box that asks, where a real deploy takes its records from its own catalogue. The holder stays blind. |
+| A box passes on no unapplied entries | Narrowed to revocations, which were its stated reason. |
+| A rider passes a burst; a first fill; a robbed machine; the collector's slack | They followed their mechanisms. The first has three successors, and the limit on waste is the same number. |
+| The cache's reserved bytes | They equalled the disk's. They now equal what is held, and bound the disk's. |
+| The store's folder syncs | They use large copies, and the log of small ones has tests of its own. |
+| Rot in demand copies | Every block rots, where one byte of each file did. So rot is met at the first chunk, and no longer after an answer has begun. |
+
+## Where the guarantees promise less than at `3984dbec`
+- A power cut takes back no *record*, where it said nothing that was served. That had been false.
+- Twelve known issues have become limits in the table of cases. So has a thief's delay of a repair, in SECURITY.md.
+- Promise 4: cut off again, a late box refuses changed names at a host name or by a rule that no excerpt covers. It refuses a read that is crowded out, which it had served marked stale.
+  And one that is upgraded while far behind refuses everything until it has caught up.
