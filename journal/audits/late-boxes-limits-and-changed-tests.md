@@ -36,7 +36,7 @@ The rest are as strict as before, or stricter.
 | A rider passes a burst; a first fill; a robbed machine; the collector's slack | They followed their mechanisms. The first has three successors, and the limit on waste is the same number. |
 | The cache's reserved bytes | They equalled the disk's. They now equal what is held, and bound the disk's. |
 | The store's folder syncs | They use large copies, and the log of small ones has tests of its own. |
-| Rot in demand copies | Every block rots, where one byte of each file did. So rot is met at the first chunk, and no longer after an answer has begun. |
+| Rot in demand copies | Every block rots, where one byte of each file did. So rot was met at the first chunk, and never after an answer had begun. The test of packs now has such a round too. |
 
 ## Where the guarantees promise less than at `3984dbec`
 - A power cut takes back no *record*, where it said nothing that was served. That had been false.

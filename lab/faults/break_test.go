@@ -151,15 +151,19 @@ func (tr *trial) flip(path string) {
 }
 
 // flipEveryBlock changes the first byte of each block of a pack, and so every copy in it, and one entry in each of its tables.
-func flipEveryBlock(path string) {
-	const blockBytes = 4096
+func flipEveryBlock(path string) { flipEvery(path, 4096) }
+
+// flipSparsely changes a byte in about one chunk of five, so that most answers have begun when they meet it.
+func flipSparsely(path string) { flipEvery(path, 310_001) }
+
+func flipEvery(path string, strideBytes int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return // the box has no demand copy
 	}
 	defer file.Close()
 	b := []byte{0}
-	for at := int64(0); ; at += blockBytes {
+	for at := int64(0); ; at += strideBytes {
 		if _, err := file.ReadAt(b, at); err != nil {
 			return
 		}

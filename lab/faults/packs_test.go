@@ -26,6 +26,7 @@ func TestPacksAreTornRottenAndTakenAwayOnFullDisks(t *testing.T) {
 		flipEveryBlock,
 		func(path string) { os.Truncate(path, 3_000_001) },
 		func(path string) { os.Remove(path) },
+		flipSparsely,
 	} {
 		running := pick(tr.random, tr.Boxes)
 		killed := pick(tr.random, without(tr.Boxes, running))
