@@ -17,6 +17,6 @@ agree, by a hash, that they are the ones who share it out.
 
 **What the simpler design gives up.** A box that leads more than seven eighths of its room holds no more, where the first build passed the rest to a site-mate.
 Hashing is by 4 MiB, so that matters only where a site expects a few dozen such stripes: of 48 MB on two disks of 40, one was dealt 35.7. It is reported as `no room`, and never as whole.
-Rot is found only by a read.
+[An independent check](audits/expect-packs-and-write-offs.md) added a scrub, and ten minutes in which a stand-in keeps its copies.
 
 **A wrong guess.** The first build gave an expected piece a worth of 1, "a slow read for each byte", which no forecast was to reach. A small object that is all that a box reads bids 2.6.

@@ -18,8 +18,6 @@ const (
 	// The sites are asked soon at first, and then less often, since each question crosses their uplinks.
 	firstExpectPoll   = 100 * time.Millisecond
 	longestExpectPoll = 2 * time.Second
-	// A site that is fetching still counts as whole if it was within wholeFor. Under a live stream, many never are at one moment.
-	wholeFor = 5 * time.Second
 	// noRoomFor is time for a site to settle, after a box's return or a deletion.
 	noRoomFor = 5 * time.Second
 )
@@ -58,16 +56,13 @@ func (in *invocation) awaitExpected(ctx context.Context, chosen string) error {
 	return ctx.Err()
 }
 
-// An expectWait remembers what each site has said of each prefix.
-type expectWait map[expectedAt]siteHistory
+// An expectWait has when each site last said, of each prefix, anything but that it has no room.
+type expectWait map[expectedAt]time.Time
 
 type expectedAt struct {
 	prefix string
 	site   roster.Site
 }
-
-// A siteHistory is when a site was last whole, and when it last said anything but that it has no room.
-type siteHistory struct{ whole, hopeful time.Time }
 
 // note takes one answer. It reports whether the wait is over, or that it is in vain.
 func (w expectWait) note(all []admin.Progress, now time.Time) (isOver bool, _ error) {
@@ -81,19 +76,13 @@ func (w expectWait) note(all []admin.Progress, now time.Time) (isOver bool, _ er
 		}
 		for site, fill := range p.At {
 			key := expectedAt{prefix: p.Prefix, site: site}
-			past := w[key]
-			if fill.State == placement.Whole {
-				past.whole = now
+			if fill.NoRoom == 0 || w[key].IsZero() {
+				w[key] = now
 			}
-			if fill.NoRoom == 0 || past.hopeful.IsZero() {
-				past.hopeful = now
-			}
-			if fill.State == placement.NoRoom && now.Sub(past.hopeful) >= noRoomFor {
+			if fill.State == placement.NoRoom && now.Sub(w[key]) >= noRoomFor {
 				return false, fmt.Errorf("site %s has no room for %s of %q: what is expected may take half of its room for demand", site, size(fill.NoRoom), p.Prefix)
 			}
-			w[key] = past
-			isKeepingUp := fill.State == placement.Filling && fill.NoRoom == 0 && now.Sub(past.whole) < wholeFor
-			isOver = isOver && (fill.State == placement.Whole || isKeepingUp)
+			isOver = isOver && fill.State == placement.Whole
 		}
 	}
 	return isOver, nil

@@ -89,6 +89,18 @@ func (f *FileSystem) Free() {
 	Must(f.t, os.Remove(filepath.Join(f.root, "stranger")))
 }
 
+// Seal has every attempt to make a file in one of the box's folders fail, until Unseal.
+func (f *FileSystem) Seal(folder string) {
+	f.t.Helper()
+	Must(f.t, f.run("chattr +i mounted/data/"+folder))
+}
+
+// Unseal undoes Seal.
+func (f *FileSystem) Unseal(folder string) {
+	f.t.Helper()
+	Must(f.t, f.run("chattr -i mounted/data/"+folder))
+}
+
 // Abort does what ext4 does when it meets an error: from now on it refuses every write, even to an open file.
 func (f *FileSystem) Abort() {
 	f.t.Helper()

@@ -3,6 +3,7 @@ package expect
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -15,6 +16,27 @@ type Catalog interface {
 	List(prefix, after string, limit int) []object.Record
 	Before(object.Name, object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
+	Bucket(name string) object.Bucket
+	FilesOf(bucket string) []object.Version
+}
+
+// A release is a bucket's present one.
+type release struct {
+	settings object.Bucket
+	files    []object.Version
+}
+
+// releaseOver gives the release of a prefix's bucket. Its settings are read first, so a deploy meanwhile makes none of its own files seem dropped.
+func releaseOver(c Catalog, prefix string) release {
+	bucket := object.Name(prefix).Bucket()
+	settings := c.Bucket(bucket)
+	return release{settings: settings, files: c.FilesOf(bucket)}
+}
+
+// hasDropped reports whether a record is of an earlier release only. Such a name stays for a day, for pages that are still open.
+func (r release) hasDropped(rec object.Record) bool {
+	_, isInRelease := slices.BinarySearch(r.files, rec.Stored)
+	return rec.Stored != 0 && rec.Version < r.settings.Release && !isInRelease && !r.settings.Powers.IsWritable(rec.Name.Key())
 }
 
 // newestUnder yields the newest record of each name under a prefix, until ctx ends.
@@ -73,7 +95,11 @@ func inBlocks(bytes int64) int64 {
 
 // measure adds up the room that a site needs for a prefix.
 func measure(ctx context.Context, c Catalog, prefix string) (bytes int64, _ error) {
+	present := releaseOver(c, prefix)
 	for rec := range newestUnder(ctx, c, prefix) {
+		if present.hasDropped(rec) {
+			continue
+		}
 		for file := range filesOf(c, rec) {
 			for piece := range file.Pieces() {
 				bytes += roomFor(file, piece)

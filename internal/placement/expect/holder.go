@@ -22,6 +22,8 @@ const (
 	lookEvery = time.Second
 	// A site-mate is away once it has been silent for awayAfter. A restart is quicker, and so costs the uplink nothing.
 	awayAfter = 10 * time.Second
+	// For handOverFor after a box has come or gone, each keeps its copies of the others' pieces. In a cut they may be the site's only ones.
+	handOverFor = 10 * time.Minute
 	// A survey is followed by a rest of so many times its own length, and at least so long: the shorter if there is a reason for another.
 	promptRestTimes = 10
 	promptRest      = 100 * time.Millisecond
@@ -54,6 +56,8 @@ type Cache interface {
 	OnFloor(object.Record) bool
 	Held(object.Piece) object.ChunkSet
 	Flush()
+	Losses() uint64
+	Verify(rec object.Record, piece int) error
 }
 
 // Config is a Holder's parts.
@@ -72,26 +76,32 @@ type Holder struct {
 	Config
 	self    roster.Member
 	plan    atomic.Pointer[plan]
-	share   atomic.Pointer[placement.Share]
+	share   atomic.Pointer[surveyed]
 	changed chan object.Name
 	// wake has Run look again. It does so by itself only while the site expects something.
 	wake chan struct{}
-	// changes counts those to the plan, and under its prefixes. surveyed is the count as the share's survey began.
-	changes, surveyed atomic.Uint64
+	// changes counts those to the plan, and under its prefixes.
+	changes  atomic.Uint64
+	scrubbed scrubbed
 	// isWanted is set by any reason not to leave the next survey to the routine.
 	isWanted atomic.Bool
 	// left is what the last survey, and the changes since, have left of the room.
 	leftMu sync.Mutex
 	left   allowance
 	queue  queue
-	// hasFetched is set while there are copies that may not have reached the disk.
-	hasFetched atomic.Bool
 
 	// These are Run's own.
 	setting     []byte
 	listed      []Expectation
 	silentSince map[roster.Box]time.Time
 	amounts     map[string]placement.Amounts
+	redivided   time.Time
+}
+
+// A surveyed is a survey's Share, with the counts of changes and of the cache's losses as it began.
+type surveyed struct {
+	*placement.Share
+	changes, losses uint64
 }
 
 // NewHolder makes a box's Holder. Call it before the ledger runs.
@@ -102,6 +112,7 @@ func NewHolder(cfg Config) *Holder {
 		changed:     make(chan object.Name, maxChanged),
 		wake:        make(chan struct{}, 1),
 		queue:       queue{filled: make(chan struct{}, fillers)},
+		scrubbed:    scrubbed{wake: make(chan struct{}, 1)},
 		silentSince: map[roster.Box]time.Time{},
 	}
 	h.plan.Store(&plan{})
@@ -112,14 +123,17 @@ func NewHolder(cfg Config) *Holder {
 
 // Share is what the last survey found, or nil if the site expects nothing. Whoever asks is waiting, so the next survey comes soon.
 func (h *Holder) Share() *placement.Share {
-	surveyed := h.surveyed.Load()
-	share := h.share.Load()
-	if share == nil {
+	last := h.share.Load()
+	if last == nil {
 		return nil
 	}
 	h.hurry()
-	now := *share
-	now.IsOutdated = h.changes.Load() != surveyed
+	now := *last.Share
+	now.IsOutdated = h.changes.Load() != last.changes
+	if h.Cache.Losses() != last.losses { // it is then true of no position
+		now.Position = 0
+		now.IsOutdated = true
+	}
 	return &now
 }
 
@@ -163,6 +177,7 @@ func (h *Holder) Run(ctx context.Context) error {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { h.followChanges(ctx) })
+	work.Go(func() { h.scrub(ctx) })
 	for range fillers {
 		work.Go(func() { h.fill(ctx) })
 	}
@@ -205,6 +220,9 @@ func (h *Holder) replan() (expects bool) {
 	if len(next.declared) > 0 {
 		next.holders = holdersAmong(h.Ledger.Roster().In(h.self.Site), h.isAway)
 	}
+	if next.division() != h.plan.Load().division() {
+		h.redivided = time.Now()
+	}
 	if !next.equal(h.plan.Load()) {
 		h.plan.Store(next)
 		h.changes.Add(1)
@@ -239,7 +257,9 @@ func (h *Holder) surveyAll(ctx context.Context) (took time.Duration) {
 	position := h.Ledger.Position()
 	h.replan() // after the position, so that the plan is at least as new
 	changes := h.changes.Load()
+	losses := h.Cache.Losses()
 	s := survey{Holder: h, plan: h.plan.Load(), amounts: map[string]placement.Amounts{}}
+	s.isHandingOver = time.Since(h.redivided) < handOverFor
 	s.left = s.plan.allowanceOf(h.self.Box, h.room())
 	s.all(ctx, h.amounts)
 	if ctx.Err() != nil {
@@ -252,16 +272,14 @@ func (h *Holder) surveyAll(ctx context.Context) (took time.Duration) {
 	h.left = s.left
 	h.leftMu.Unlock()
 	h.queue.replace(s.lacking)
+	signal(h.scrubbed.wake)
 	if len(s.plan.declared) == 0 {
 		h.share.Store(nil)
 		h.Placement.EndSurvey() // there won't be another, so the leases that were taken meanwhile end too
 		return took
 	}
-	if h.hasFetched.Swap(false) {
-		h.Cache.Flush() // what is said to be held must outlast the process
-	}
-	h.share.Store(s.share(position))
-	h.surveyed.Store(changes)
+	h.Cache.Flush() // what is said to be held must outlast the process
+	h.share.Store(&surveyed{Share: s.share(position, losses), changes: changes, losses: losses})
 	return took
 }
 

@@ -22,22 +22,67 @@ type survey struct {
 	// amounts has each prefix's own, without those of the prefixes under it.
 	amounts map[string]placement.Amounts
 	lacking []object.Piece
+	// isHandingOver has this box's copies of its site-mates' pieces noted in others.
+	isHandingOver bool
+	others        []object.Piece
 }
 
 // all surveys every prefix, the smallest first, so that one which has outgrown the room crowds no other out.
+// The room that they leave goes to what is being handed over, and then to the names that releases have dropped.
 func (s *survey) all(ctx context.Context, before map[string]placement.Amounts) {
 	size := func(prefix string) int64 { return cmp.Or(before[prefix].Needed, s.plan.declared[prefix]) }
 	prefixes := slices.SortedFunc(maps.Keys(s.plan.declared), func(a, b string) int {
 		return cmp.Or(cmp.Compare(size(a), size(b)), cmp.Compare(a, b))
 	})
+	var withDropped []string
 	for _, prefix := range prefixes {
-		var sum placement.Amounts
-		for rec := range newestUnder(ctx, s.Ledger, prefix) {
-			if s.plan.innermost(rec.Name) == prefix {
-				sum.Add(s.version(rec))
-			}
-		}
+		sum, hasDropped := s.names(ctx, prefix, false)
 		s.amounts[prefix] = sum
+		if hasDropped {
+			withDropped = append(withDropped, prefix)
+		}
+	}
+	s.keepOthers()
+	for _, prefix := range withDropped {
+		dropped, _ := s.names(ctx, prefix, true)
+		sum := s.amounts[prefix]
+		sum.Add(placement.Amounts{Lacking: dropped.Lacking})
+		s.amounts[prefix] = sum
+	}
+}
+
+// names surveys those of a prefix's own names that its release has dropped, or else the rest. It reports whether it left any out.
+func (s *survey) names(ctx context.Context, prefix string, areDropped bool) (sum placement.Amounts, hasLeftOut bool) {
+	present := releaseOver(s.Ledger, prefix)
+	for rec := range newestUnder(ctx, s.Ledger, prefix) {
+		switch {
+		case s.plan.innermost(rec.Name) != prefix:
+		case present.hasDropped(rec) == areDropped:
+			sum.Add(s.version(rec))
+		default:
+			hasLeftOut = true
+		}
+	}
+	return sum, hasLeftOut
+}
+
+// keepOthers leases, room permitting, the copies that site-mates may have yet to fetch from this box.
+func (s *survey) keepOthers() {
+	var file object.Record
+	for _, piece := range s.others {
+		if file.Version != piece.Version {
+			file = fileAt(s.Ledger, piece.Version)
+		}
+		if piece.Index < file.Pieces() {
+			s.keepIfRoom(file, piece.Index)
+		}
+	}
+}
+
+func (s *survey) keepIfRoom(file object.Record, index int) {
+	if bytes := roomFor(file, index); s.left.box >= bytes {
+		s.left.box -= bytes
+		s.Placement.Lease(file, index)
 	}
 }
 
@@ -47,6 +92,9 @@ func (s *survey) version(rec object.Record) (found placement.Amounts) {
 		for index := range file.Pieces() {
 			found.Add(s.piece(file, index))
 		}
+	}
+	if rec.Previous == 0 && rec.Stored == 0 { // a new name, such as a stream's segment
+		found.LackingSince = rec.Version
 	}
 	for back := 0; found.Lacking > 0 && back < versionsBack; back++ {
 		var ok bool
@@ -62,7 +110,11 @@ func (s *survey) piece(file object.Record, index int) placement.Amounts {
 	bytes := roomFor(file, index)
 	found := placement.Amounts{Needed: bytes}
 	s.left.site -= bytes
+	piece := object.Piece{Version: file.Version, Index: index}
 	if !s.isOwn(file, index) {
+		if s.isHandingOver && s.Cache.Held(piece) != 0 {
+			s.others = append(s.others, piece)
+		}
 		return found
 	}
 	if s.left.site < 0 || s.left.box < bytes {
@@ -77,7 +129,7 @@ func (s *survey) piece(file object.Record, index int) placement.Amounts {
 	}
 	found.Lacking = bytes
 	if len(s.lacking) < maxQueued {
-		s.lacking = append(s.lacking, object.Piece{Version: file.Version, Index: index})
+		s.lacking = append(s.lacking, piece)
 	}
 	return found
 }
@@ -90,11 +142,10 @@ func (s *survey) keepFormer(rec object.Record) (isWhole bool) {
 			if !s.isOwn(file, index) {
 				continue
 			}
-			if !s.has(file, index) {
+			if s.has(file, index) {
+				s.keepIfRoom(file, index)
+			} else {
 				isWhole = false
-			} else if bytes := roomFor(file, index); s.left.box >= bytes {
-				s.left.box -= bytes
-				s.Placement.Lease(file, index)
 			}
 		}
 	}
@@ -105,8 +156,8 @@ func (s *survey) isOwn(file object.Record, index int) bool {
 	return s.plan.holderOf(file.Name, index, "") == s.self.Box
 }
 
-// share is the survey's account of itself, in which a prefix includes those under it.
-func (s *survey) share(position object.Version) *placement.Share {
+// share is the survey's account of itself, in which a prefix includes those under it. It began after so many losses.
+func (s *survey) share(position object.Version, losses uint64) *placement.Share {
 	share := &placement.Share{
 		Position: position,
 		Division: s.plan.division(),
@@ -119,6 +170,7 @@ func (s *survey) share(position object.Version) *placement.Share {
 		share.Prefixes[key] = sum
 	}
 	for inner, amounts := range s.amounts {
+		amounts.IsUnverified = !s.scrubbed.isClean(inner, losses)
 		add(placement.AllPrefixes, amounts)
 		for outer := range s.amounts {
 			if strings.HasPrefix(inner, outer) {

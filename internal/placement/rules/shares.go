@@ -39,10 +39,18 @@ type Amounts struct {
 	NoRoom int64 `cbor:"3,keyasint,omitempty" json:"no_room_bytes"`
 	// Lacking is yet to be fetched.
 	Lacking int64 `cbor:"4,keyasint,omitempty" json:"lacking_bytes"`
+	// LackingSince is the position before which nothing that is Lacking had a name. Zero says nothing.
+	LackingSince object.Version `cbor:"5,keyasint,omitempty" json:"-"`
+	// IsUnverified is set while some that is Held may be bad: it has yet to be hashed since a start, or since another copy was lost.
+	IsUnverified bool `cbor:"6,keyasint,omitempty" json:"-"`
 }
 
 // Add adds the amounts of other names.
 func (a *Amounts) Add(more Amounts) {
+	if more.Lacking > 0 && (a.Lacking == 0 || more.LackingSince < a.LackingSince) {
+		a.LackingSince = more.LackingSince
+	}
+	a.IsUnverified = a.IsUnverified || more.IsUnverified
 	a.Needed += more.Needed
 	a.Held += more.Held
 	a.NoRoom += more.NoRoom
@@ -59,7 +67,7 @@ type FillState string
 // The FillStates.
 const (
 	Silent   FillState = "silent"   // none of its boxes answered
-	Counting FillState = "counting" // its boxes have yet to survey it, or to agree on who holds what
+	Counting FillState = "counting" // its boxes have yet to survey or hash it, or to agree on who holds what
 	Filling  FillState = "filling"
 	NoRoom   FillState = "no room" // the content has outgrown the site's room, or that has shrunk
 	Whole    FillState = "whole"
@@ -97,10 +105,11 @@ func FillOf(shares []*Share, key uint64, asOf object.Version) Fill {
 		isCounted = isCounted && isCurrent && share.Boxes == len(shares) && share.Division == shares[0].Division
 	}
 	sum.Held = min(sum.Held, sum.Needed) // two boxes may both count a piece, until they agree
+	isOnlyLaterLacking := asOf != 0 && sum.LackingSince > asOf
 	switch {
-	case sum.Lacking > 0:
+	case sum.Lacking > 0 && !isOnlyLaterLacking:
 		return Fill{State: Filling, Amounts: sum}
-	case !isCounted:
+	case !isCounted || sum.IsUnverified:
 		return Fill{State: Counting, Amounts: sum}
 	case sum.NoRoom > 0:
 		return Fill{State: NoRoom, Amounts: sum}

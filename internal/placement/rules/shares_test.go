@@ -34,6 +34,12 @@ func TestASiteIsWholeOnlyIfAllWhoShareItOutAgreeAndHaveTheirParts(t *testing.T) 
 		"it changed after the asking":  {shares: []*Share{sound, outdated}, asOf: 9, want: Whole},
 		"they surveyed too early":      {shares: []*Share{sound, sound}, asOf: 10, want: Counting},
 		"one lacks some":               {shares: []*Share{sound, share(func(_ *Share, a *Amounts) { a.Lacking = 1 })}, want: Filling},
+		"one lacks only later names":   {shares: []*Share{sound, share(func(_ *Share, a *Amounts) { a.Add(Amounts{Lacking: 1, LackingSince: 10}) })}, asOf: 9, want: Whole},
+		"one lacks an earlier name too": {shares: []*Share{
+			share(func(_ *Share, a *Amounts) { a.Add(Amounts{Lacking: 1, LackingSince: 9}) }),
+			share(func(_ *Share, a *Amounts) { a.Add(Amounts{Lacking: 1, LackingSince: 10}) }),
+		}, asOf: 9, want: Filling},
+		"one has yet to hash its part": {shares: []*Share{share(func(_ *Share, a *Amounts) { a.IsUnverified = true }), sound}, want: Counting},
 		"one has no room":              {shares: []*Share{sound, share(func(_ *Share, a *Amounts) { a.NoRoom = 1 })}, want: NoRoom},
 	} {
 		if got := FillOf(c.shares, AllPrefixes, c.asOf); got.State != c.want {

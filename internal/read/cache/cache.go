@@ -9,6 +9,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
@@ -29,6 +30,7 @@ type Cache struct {
 	floor     *store.Floor
 	memory    *memory
 	checksums *checksums
+	losses    atomic.Uint64
 
 	// writing is held while the pack changes. It is taken before mu.
 	writing     sync.Mutex
@@ -133,7 +135,9 @@ func (c *Cache) demandChunk(rec object.Record, index int, check store.Check) buf
 	}
 	hashes, _ := c.ChunkHashes(rec)
 	if err != nil || !check(hashes, index, chunk.Data) {
-		c.Drop(rec.PieceOf(index))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.loseLocked(keyOf(rec.Version, index))
 		return buffer.Bytes{}
 	}
 	return chunk
@@ -194,7 +198,7 @@ func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
 		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new ChunkHashes.
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.dropVersionLocked(rec.Version)
+		c.loseLocked(keyOf(rec.Version, hashesChunk))
 		return nil, false
 	}
 	c.NoteChunkHashes(rec, hashes)

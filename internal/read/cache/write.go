@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -174,13 +173,4 @@ func (c *Cache) takeDroppedLocked() (deleteDropped func()) {
 			c.pack.Delete(key)
 		}
 	}
-}
-
-// loseLocked drops whatever is of no use without a chunk, or without a version's ChunkHashes.
-func (c *Cache) loseLocked(key chunkKey) {
-	if key.Chunk == hashesChunk {
-		c.dropVersionLocked(key.Version)
-		return
-	}
-	c.dropLocked(object.Piece{Version: key.Version, Index: key.Chunk / object.PieceChunks})
 }

@@ -64,13 +64,14 @@ func (s *search) newRound() (r round) {
 	return r
 }
 
+// askRestOfSite asks, in the likely scope, only the slow site-mates. Those are passed over as leads, but keep what they have led.
 func (s *search) askRestOfSite() {
 	if s.found(0) {
 		return
 	}
 	r := s.newRound()
 	mates := slices.DeleteFunc(slices.Clone(s.Catalog.Roster().In(s.self.Site)), func(m roster.Member) bool {
-		return m.Box == s.self.Box || !s.InGoodStanding(m.Box)
+		return m.Box == s.self.Box || !s.InGoodStanding(m.Box) || s.scope == likely && !s.Net.Link(m.Box).Slow
 	})
 	key := uint64(r.key)
 	slices.SortFunc(mates, func(a, b roster.Member) int { return cmp.Compare(roster.Score(b.Box, key), roster.Score(a.Box, key)) })

@@ -217,7 +217,7 @@ type Scope int
 
 const (
 	Anywhere  Scope = iota // those that there is reason to ask, and then the rest of this site, and the nearest others
-	likely                 // only the former: a read that fails is asked for by several fetches, and makes just one wider search
+	likely                 // only the former, and slow site-mates: a read that fails is asked for by several fetches, and makes just one wider search
 	Connected              // this site's, and those that have a connection open, but no suspect
 	inSite                 // this site's, but no suspect
 )
@@ -237,8 +237,8 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 		defer s.cancel()
 		s.askFloorThenTrustedHolders()
 		s.askStandIns()
+		s.askRestOfSite()
 		if scope != likely {
-			s.askRestOfSite()
 			s.askNeighbours()
 		}
 		s.wait(0)

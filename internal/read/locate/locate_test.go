@@ -289,3 +289,12 @@ func TestABoxThatIsNoHolderCannotHoldASearchBackByBeingBusy(t *testing.T) {
 		}
 	})
 }
+
+func TestAFetchInACutFindsTheCopyOfASiteMateThatIsPassedOverAsSlow(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		w.holder, _ = w.members.Lookup("s0-2")
+		w.SetSlow(w.holder.Box, true)
+		w.IsolateSites("s0")
+		w.mustFindTheHolder(t)
+	})
+}

@@ -26,9 +26,9 @@ type rig struct {
 	boxes     []*harness.Box
 }
 
-func start(t *testing.T) *rig {
+func start(t *testing.T, flags ...string) *rig {
 	t.Parallel()
-	n := harness.Start(t, 4, 3, "--trusted-sites", "3", "--trusted", "1", "--disk-mb", "1000")
+	n := harness.Start(t, 4, 3, append(flags, "--trusted-sites", "3", "--trusted", "1", "--disk-mb", "1000")...)
 	r := &rig{Network: n, t: t, publisher: n.Boxes[0], boxes: n.Site(venue)}
 	r.must("site", venue, "--metered")
 	return r
@@ -37,15 +37,19 @@ func start(t *testing.T) *rig {
 // startSmall is start, with the venue's disks at venueMB.
 func startSmall(t *testing.T) *rig {
 	r := start(t)
+	r.shrinkDisks(venueMB)
+	return r
+}
+
+func (r *rig) shrinkDisks(megabytes int) {
 	for _, b := range r.boxes {
 		b.Stop()
-		b.Argv = append(b.Argv, "--disk-mb", fmt.Sprint(venueMB))
+		b.Argv = append(b.Argv, "--disk-mb", fmt.Sprint(megabytes))
 		b.Start()
 	}
 	for _, b := range r.boxes {
 		b.AwaitReady()
 	}
-	return r
 }
 
 func (r *rig) run(args ...string) (string, error) {
