@@ -24,3 +24,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [late-boxes](late-boxes.md): real boxes that are far behind, by every door, in mid-upgrade, in a crowd and in a second cut
 - [stewards-beats-and-format-6](stewards-beats-and-format-6.md): real boxes whose stewards fail, in an upgrade, a recovery and with no leader
 - [late-boxes-limits-and-changed-tests](late-boxes-limits-and-changed-tests.md): what a late box remembers, the last two limits, and the tests that changed since `ba784d13`
+- [expect-packs-and-write-offs](expect-packs-and-write-offs.md): expected content through rot, redeploys and sick disks; packs that shrink; undo in mid-upgrade
