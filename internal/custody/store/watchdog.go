@@ -73,6 +73,9 @@ func (w *Watchdog) shuns(path string) bool {
 	return w.overdue[path] > 0 || len(w.overdue) >= maxOverdueFiles
 }
 
+// Hangs reports whether a read of a file would now fail with ErrStalled.
+func (w *Watchdog) Hangs(path string) bool { return w.stalled.Load() && w.shuns(path) }
+
 // look makes a call that changes nothing, and leaves it behind if it takes too long.
 func look[T any](w *Watchdog, path string, call func() (T, error)) (T, error) {
 	var result, none T

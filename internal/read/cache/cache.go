@@ -69,6 +69,8 @@ type cachedPiece struct {
 	index  int32
 	blocks uint16
 	held   object.ChunkSet
+	// hasStalled is set once a read of its version has. It is then not offered to readers while the pack hangs.
+	hasStalled bool
 }
 
 // find is where a piece is, or would go. c may be nil.
@@ -133,11 +135,12 @@ func (c *Cache) demandChunk(rec object.Record, index int, check store.Check) buf
 		chunk = buffer.Get(int(rec.ChunkSpan(index).Length))
 		err = c.pack.Read(keyOf(rec.Version, index), chunk.Data)
 	}
-	hashes, _ := c.ChunkHashes(rec)
+	hashes, ok := c.ChunkHashes(rec)
+	if !ok {
+		return buffer.Bytes{}
+	}
 	if err != nil || !check(hashes, index, chunk.Data) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.loseLocked(keyOf(rec.Version, index))
+		c.noteFailedRead(keyOf(rec.Version, index), err)
 		return buffer.Bytes{}
 	}
 	return chunk
@@ -171,7 +174,11 @@ func (c *Cache) isOtherLocked(rec object.Record) bool {
 
 // Has reports whether the box holds a chunk. It touches only memory, so Chunk may still find it corrupt.
 func (c *Cache) Has(rec object.Record, index int) bool {
-	return c.Held(rec.PieceOf(index)).Has(index) || c.floor.Has(rec)
+	c.mu.RLock()
+	piece := c.pieceLocked(rec.PieceOf(index))
+	c.mu.RUnlock()
+	isHidden := piece.hasStalled && c.pack.Hangs()
+	return piece.held.Has(index) && !isHidden || c.floor.Has(rec)
 }
 
 // OnFloor reports whether the box has a floor copy.
@@ -194,11 +201,8 @@ func (c *Cache) ChunkHashes(rec object.Record) (object.ChunkHashes, bool) {
 		return nil, false
 	}
 	hashes := make(object.ChunkHashes, rec.Chunks()*object.HashBytes)
-	if c.pack.Read(keyOf(rec.Version, hashesChunk), hashes) != nil || !rec.Matches(hashes) {
-		// Nothing of the version can be verified, so none of it is held. Fetching it again brings new ChunkHashes.
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.loseLocked(keyOf(rec.Version, hashesChunk))
+	if err := c.pack.Read(keyOf(rec.Version, hashesChunk), hashes); err != nil || !rec.Matches(hashes) {
+		c.noteFailedRead(keyOf(rec.Version, hashesChunk), err) // fetching the version again brings new ChunkHashes
 		return nil, false
 	}
 	c.NoteChunkHashes(rec, hashes)

@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// Losses counts the times that a copy could not be written, or was found bad. What was held before one may no longer be.
+// Losses counts the times that a copy could not be written or read, or was found bad. What was held before one may no longer be.
 func (c *Cache) Losses() uint64 { return c.losses.Load() }
 
 // loseLocked drops whatever is of no use without a chunk, or without a version's ChunkHashes.
@@ -23,19 +23,30 @@ func (c *Cache) loseLocked(key chunkKey) {
 	}
 }
 
-// Verify hashes what a demand copy has of a piece, and drops that if it is bad. It fails, and drops nothing, if the disk hangs.
+// noteFailedRead drops what needs a value that was bad or unreadable. A disk that hangs says nothing against it, and the
+// copy may be its site's only one in a cut, so that only hides it. Either counts as a loss.
+func (c *Cache) noteFailedRead(key chunkKey, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	held := c.versions[key.Version]
+	if held == nil || !errors.Is(err, store.ErrStalled) {
+		c.loseLocked(key)
+		return
+	}
+	c.losses.Add(1)
+	for i := range held.pieces {
+		held.pieces[i].hasStalled = true
+	}
+}
+
+// Verify hashes what a demand copy has of a piece, and drops that if it is bad. It fails if the disk hangs.
 func (c *Cache) Verify(rec object.Record, piece int) error {
-	held := c.Held(object.Piece{Version: rec.Version, Index: piece})
 	for chunk := piece * object.PieceChunks; chunk < (piece+1)*object.PieceChunks; chunk++ {
-		if !held.Has(chunk) {
-			continue
-		}
-		var firstByte [1]byte
-		if err := c.pack.Read(keyOf(rec.Version, chunk), firstByte[:]); errors.Is(err, store.ErrStalled) {
-			return err
-		}
 		data := c.demandChunk(rec, chunk, object.ChunkHashes.Verify)
 		data.Release()
+	}
+	if c.pack.Hangs() {
+		return store.ErrStalled
 	}
 	return nil
 }

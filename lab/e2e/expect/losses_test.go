@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,4 +147,29 @@ func rot(t *testing.T, b *harness.Box) {
 		pack[at] ^= 1
 	}
 	harness.Must(t, os.WriteFile(path, pack, 0o600))
+}
+
+func TestADiskThatHangsForAWhileInACutLosesNothing(t *testing.T) {
+	disk := harness.Mount(t, 200)
+	r := start(t)
+	hung := r.boxes[0]
+	hung.Stop()
+	disk.Take(hung)
+	hung.Start()
+	match := r.publish("match/", 18, 300_000)
+	r.expect("match/")
+	hung.Stop() // so that it has nothing open, or in memory
+	hung.Start()
+	hung.AwaitReady()
+	r.Cut(venue)
+	release := disk.Hang("demand")
+	var reads sync.WaitGroup
+	for _, o := range match {
+		reads.Go(func() { hung.Get(o.Name) })
+	}
+	reads.Wait()
+	release()
+	for _, o := range match {
+		harness.Within(t, harness.VisibleIn, "a read once the disk answers", func() error { return hung.Get(o.Name).Is(o) })
+	}
 }

@@ -28,7 +28,7 @@ type Key struct {
 
 // A Pack is one file of values. Read may be called at any time, and the other methods only one at a time.
 type Pack struct {
-	disk store.Disk
+	disk *store.Watchdog
 	path string
 
 	space space
@@ -59,6 +59,9 @@ func (p *Pack) Read(key Key, into []byte) error {
 		}
 	}
 }
+
+// Hangs reports whether a Read that needs the disk would now fail with store.ErrStalled.
+func (p *Pack) Hangs() bool { return p.disk.Hangs(p.path) }
 
 // runsOf appends a value's runs, in order.
 func (p *Pack) runsOf(key Key, runs []run) []run {
