@@ -40,7 +40,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
-| [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetches ahead nearly every small object, though nobody there reads it | `TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
@@ -69,6 +68,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetched ahead nearly every small object, though nobody there read it |
 | [abandoned-s3-copy-takes-a-later-source](abandoned-s3-copy-takes-a-later-source.md) | a copy that its client had left published a later, private version |
 | [abandoned-write-follows-a-lingering-one](abandoned-write-follows-a-lingering-one.md) | an abandoned put passed a confirmed one, behind an earlier put whose client left later |
 | [dash-manifest-falls-ever-further-behind](dash-manifest-falls-ever-further-behind.md) | a live manifest lost a second in every two |

@@ -45,6 +45,9 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	if e.hint == Arriving {
 		bytes = object.StartBytes // a start may lie in two pieces, and one is no use without the other
 	}
+	if t.rent > 0 && a.chance < leastFullDiskChance {
+		return worth, 0
+	}
 	saved := a.chance * float64(waitCost(a.trip.Delay, t.slow))
 	return worth, saved / (max(leastWasted, 1-a.chance) * weigh(bytes))
 }

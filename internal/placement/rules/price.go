@@ -16,6 +16,8 @@ const (
 	// full one it also pushes out a copy that may have to be fetched again.
 	leastPrice    = 0.1 / 1e6
 	fullDiskPrice = 1 / 1e6
+	// Small objects would pay even that with hardly a chance, so a full disk also asks for leastFullDiskChance.
+	leastFullDiskChance = 0.2
 	// A rule may waste as much as has been read of it, and a trial besides. The trial is trialShare
 	// of what reads have needed, and at least leastTrialBytes a box, since a cold site has needed
 	// little, and has most to gain.

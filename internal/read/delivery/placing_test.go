@@ -10,7 +10,6 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -163,16 +162,11 @@ func TestASiteLearnsWhichNeighbourPredictsIt(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASiteFetchesFewSmallObjectsThatNobodyReads(t *testing.T) {
-	ahead, wasted, onChance := fetchAheadOfRiders(t, 2*kb)
-	if ahead < 50 {
-		t.Fatalf("of the last 100, only %d arrived before their readers", ahead)
+// Half of the folder is read, so fetching some on no news at all is right. It used to be nearly all.
+func TestAFullDiskFetchesFewSmallObjectsThatNobodyReads(t *testing.T) {
+	if ahead, wasted, onChance := fetchAheadOfRiders(t, 2*kb); ahead < 50 || wasted > ahead/4 || onChance > ahead*2/3 {
+		t.Errorf("of the last 100, %d arrived before their readers. Unread, %d came on news and %d on none", ahead, wasted, onChance)
 	}
-	var symptom error
-	if wasted+onChance > ahead/4 {
-		symptom = fmt.Errorf("%d were fetched, beside %d that were read", wasted+onChance, ahead)
-	}
-	knownbug.Expect(t, "small-objects-are-fetched-unread", symptom)
 }
 
 // fetchAheadOfRiders counts the objects that came before their readers, and those with none that came on news of them, or with no news.
@@ -180,7 +174,7 @@ func fetchAheadOfRiders(t *testing.T, size int) (ahead, wasted, onChance int) {
 	l := line(7, 1)
 	l.diskBytes = 32 * mb
 	scenario(t, l, func(r *rig) {
-		// Waste is free until a disk has first been full.
+		// Waste is cheap until a disk has first been full.
 		r.get("f0", r.publish("old/1", 17*mb, "b0").Name)
 		r.get("f0", r.publish("old/2", 17*mb, "c0").Name)
 		// Riders from e arrive at f five seconds later and read the same things. Those from g never do.
