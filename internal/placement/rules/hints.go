@@ -28,9 +28,10 @@ func (h Hint) sameReader() bool { return h == NextRange || h == LaterRange || h 
 const (
 	// hintFolders is how many folders are told apart.
 	hintFolders = 256
-	// A read in a folder has its next siblingsPerRead new names expected. siblingFolders are told apart for that.
-	siblingsPerRead = 8
-	siblingFolders  = 8192
+	// A folder's new names are expected until maxUnreadSiblings have come with no read there. So a new
+	// folder, such as a story's, is tried. siblingFolders are remembered.
+	maxUnreadSiblings = 16
+	siblingFolders    = 2048
 	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
 	folderKeeps = 1 - 1.0/8
@@ -58,15 +59,17 @@ func (r *record) give(keep float32) {
 	r.Followed = r.Followed * keep
 }
 
+// siblings counts the names that are new in a folder since it was last read.
+type siblings struct{ Folder, Unread uint16 }
+
 type hints struct {
 	Kinds   [hintKinds]record
 	Folders [hintKinds][hintFolders]record
 	// Grades has what became of site-mates' guesses.
 	Grades [hintKinds][grades]record
 	// Delay is how many ticks a read usually comes after its hint.
-	Delay [hintKinds]float64
-	// Siblings has how many more of each folder's new names may be expected.
-	Siblings [siblingFolders]uint8
+	Delay    [hintKinds]float64
+	Siblings [siblingFolders]siblings
 }
 
 // Expect takes a hint that a read will begin with these chunks.
@@ -83,11 +86,14 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 
 // ExpectSibling takes the hint of a new name, and reports true, unless its folder has no readers here.
 func (t *Table) ExpectSibling(f Facts, now time.Duration) bool {
-	left := &t.hints.Siblings[f.Folder%siblingFolders]
-	if *left == 0 {
+	s := &t.hints.Siblings[f.Folder%siblingFolders]
+	if s.Folder != f.Folder {
+		*s = siblings{Folder: f.Folder}
+	}
+	if s.Unread == maxUnreadSiblings {
 		return false
 	}
-	*left--
+	s.Unread++
 	t.Expect(f, NewSibling, 0, now)
 	return true
 }

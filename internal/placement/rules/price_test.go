@@ -65,7 +65,7 @@ func TestATinyPrefetchIsChargedForTheBlockThatItWrites(t *testing.T) {
 	}
 }
 
-func TestNewNamesAreExpectedOnlyInAFolderThatHasReaders(t *testing.T) {
+func TestAFoldersNewNamesAreExpectedOnlyWhileItIsNewOrHasReaders(t *testing.T) {
 	l := newLead(math.MaxInt)
 	expected := func(first int) (n int) {
 		for v := first; v < first+100; v++ {
@@ -73,8 +73,11 @@ func TestNewNamesAreExpectedOnlyInAFolderThatHasReaders(t *testing.T) {
 		}
 		return n
 	}
+	if first, later := expected(100_001), expected(100_101); first != maxUnreadSiblings || later != 0 {
+		t.Errorf("with no readers, %d of a folder's first 100 names were expected, and %d of the next", first, later)
+	}
 	l.read(piece(100_000, 0), true)
-	if read, other := expected(100_001), expected(200_001); read != siblingsPerRead || other != 0 {
-		t.Errorf("of 100 new names, %d were expected after one read in their folder, and %d after none", read, other)
+	if n := expected(100_201); n != maxUnreadSiblings {
+		t.Errorf("after a read there, %d were expected", n)
 	}
 }

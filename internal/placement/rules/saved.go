@@ -9,7 +9,7 @@ import (
 )
 
 // savedFormat changes whenever what is saved does. A box that finds another simply learns again.
-const savedFormat = 7
+const savedFormat = 8
 
 // Saved is what a table has learned, in a form that outlasts a restart.
 type Saved struct {

@@ -260,7 +260,9 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news New
 	if ahead := r.Ahead &^ e.held; ahead != 0 && e.lead {
 		t.charge(e, ahead, ForNextRange)
 	}
-	t.hints.Siblings[e.folder%siblingFolders] = siblingsPerRead
+	if s := &t.hints.Siblings[e.folder%siblingFolders]; s.Folder == e.folder {
+		s.Unread = 0
+	}
 	e.reads++
 	e.read = t.clock
 	e.active = now
