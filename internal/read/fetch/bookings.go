@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -25,29 +24,22 @@ func (f *Fetcher) tellMates(notice peer.Message) {
 }
 
 // book tells the site-mates of a Booking. It is all in the tag: two times of four bytes, in
-// microseconds, and a flag.
+// microseconds.
 func (f *Fetcher) book(b machine.Booking) {
 	boxes := len(f.Catalog.Roster().In(f.self.Site))
 	if b.Wire < wirePerNotice*time.Duration(boxes) {
 		return
 	}
-	if b.IsGuess && !f.Net.Budget().Take(budget.Hint, budget.Cost{Messages: float64(boxes - 1)}) {
-		return
-	}
 	notice := peer.Message{Kind: peer.KindBooking, Class: peer.Urgent}
 	binary.BigEndian.PutUint32(notice.Tag[:], uint32(b.RTT.Microseconds()))
 	binary.BigEndian.PutUint32(notice.Tag[4:], uint32(b.Wire.Microseconds()))
-	if b.HasStart {
-		notice.Tag[8] = 1
-	}
 	f.tellMates(notice)
 }
 
 func (f *Fetcher) booked(from roster.Member, m peer.Message) {
 	b := machine.Booking{
-		RTT:      time.Duration(binary.BigEndian.Uint32(m.Tag[:])) * time.Microsecond,
-		Wire:     time.Duration(binary.BigEndian.Uint32(m.Tag[4:])) * time.Microsecond,
-		HasStart: m.Tag[8] != 0,
+		RTT:  time.Duration(binary.BigEndian.Uint32(m.Tag[:])) * time.Microsecond,
+		Wire: time.Duration(binary.BigEndian.Uint32(m.Tag[4:])) * time.Microsecond,
 	}
 	if from.Site == f.self.Site {
 		f.mu.Lock() // it makes no room, so it needs no step

@@ -249,6 +249,8 @@ type view struct{ *Fetcher }
 
 func (v view) Starved() bool { return v.Clock.Starved() }
 
+func (v view) BoxesInSite() int { return max(1, len(v.Catalog.Roster().In(v.self.Site))) }
+
 func (v view) Contact(box roster.Box) machine.Contact {
 	link := v.Net.Link(box)
 	return machine.Contact{

@@ -182,6 +182,11 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 // choose finds the source to try next: the first site-mate or Feeder that isn't slow, or else
 // whichever box should answer soonest.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
+	return c.chooseAmong(j, func(Source) bool { return true })
+}
+
+// chooseAmong is choose, of the sources that are allowed.
+func (c *chooser) chooseAmong(j *job, isAllowed func(Source) bool) (best Source, ok bool) {
 	if piece := j.rec.PieceOf(j.near); piece != c.piece {
 		c.piece = piece
 		c.sources = c.view.Sources(j.rec, j.near)
@@ -189,7 +194,7 @@ func (c *chooser) choose(j *job) (best Source, ok bool) {
 	var soonest time.Duration
 	for _, list := range [...][]Source{j.pointed, c.sources} {
 		for _, s := range list {
-			if j.tried(s) || s.Role == Lead && j.direct {
+			if j.tried(s) || s.Role == Lead && j.direct || !isAllowed(s) {
 				continue
 			}
 			contact := c.view.Contact(s.Box)

@@ -1,14 +1,17 @@
 package machine
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// A site's boxes share one uplink, so they share one budget for it. Each tells the others when its
-// answers will hold the link, and fits its bulk into the gaps. A start is never held back. It finds
-// the way clear because its time is booked, and because while starts are likely, prefetches leave
-// half of the link idle.
+// A site's boxes share one uplink. A box tells the others when bulk that it has asked for will hold
+// the link, and fits its own into the gaps. Guesses fall evenly on the boxes, so those need no
+// word: each box keeps to its part of the link. A start is never held back. It finds the way clear
+// because bulk builds little queue, and because while starts are likely, prefetches leave half of the link idle.
 
 const (
-	// Starts are likely for startMemory after the last that the site asked for.
+	// Starts are likely for startMemory after the last that the box asked for.
 	startMemory = 2 * time.Second
 	// prefetchShare of the link is the most that prefetches take meanwhile.
 	prefetchShare = 0.5
@@ -16,22 +19,20 @@ const (
 	choiceLife = 100 * time.Millisecond
 	// longestBooking bounds what one Booking may claim.
 	longestBooking = 250 * time.Millisecond
+	// maxPassedOver bounds the versions that one event looks beyond, for a job whose source has room.
+	maxPassedOver = 8
 )
 
 // A Booking tells site-mates that answers will begin to come after a round trip, and hold the
 // uplink for so long.
-type Booking struct {
-	RTT, Wire time.Duration
-	// HasStart is set if a reader is waiting to begin with any of them.
-	HasStart bool
-	// IsGuess is set if they are all prefetches. Site-mates are not told that.
-	IsGuess bool
-}
+type Booking struct{ RTT, Wire time.Duration }
 
 // A siteBudget is what the whole site has asked of the uplink.
 type siteBudget struct {
 	booked      timetable
 	startsUntil time.Duration
+	// paidAt is when the box's share of the link will have paid for its prefetches, by priority.
+	paidAt [Background + 1]time.Duration
 	// blocked is the held job that last found no room.
 	blocked choice
 }
@@ -45,61 +46,76 @@ type choice struct {
 
 // Booked takes a Booking, of this box's or a site-mate's.
 func (m *Machine) Booked(b Booking, now time.Duration) {
-	if b.HasStart {
-		m.site.startsUntil = now + startMemory
-	}
 	at := now + min(b.RTT, longestBooking)
 	if room := longestBooking - m.site.booked.queue(at, 0); room > 0 {
 		m.site.booked.book(at, min(b.Wire, room), now)
 	}
 }
 
-// book has the site know of a request to another.
+// isGuess reports whether a job is a prefetch that is in no hurry.
+func (j *job) isGuess() bool {
+	return j.priority == Background && !slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.optional })
+}
+
+// book counts a request to another site, and has the site-mates told if it is bulk.
 func (c *chooser) book(j *job, from Source) {
-	b := Booking{
-		RTT:      from.RTT,
-		Wire:     seconds(float64(j.bytes()) / c.uplink.speed),
-		HasStart: j.priority == Start && j.chunk != ChunkHashes,
-		IsGuess:  len(j.waiters) > 0 && j.waiters[0].optional && j.priority == Background,
+	// The box's own is a little short, so that one that is alone finds out if the link is faster.
+	c.Booked(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
+	wire := seconds(float64(j.bytes()) / c.uplink.speed)
+	if j.priority.isPrefetch() {
+		c.chargePrefetch(j, wire)
 	}
-	own := b
-	if j.priority.isPrefetch() && c.now < c.site.startsUntil {
-		b.Wire = seconds(b.Wire.Seconds() / prefetchShare)
-		own = b
+	if j.priority == Start || j.isGuess() {
+		return
+	}
+	last := len(c.out.Bookings) - 1
+	if last >= 0 && c.out.Bookings[last].RTT == from.RTT {
+		c.out.Bookings[last].Wire += wire
 	} else {
-		own.Wire = c.uplink.wire(j.bytes()) // a little less, so that a box that is alone finds out if the link is faster
+		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: wire})
 	}
-	c.Booked(own, c.now)
-	if last := len(c.out.Bookings) - 1; last >= 0 && c.out.Bookings[last].RTT == b.RTT {
-		b.Wire += c.out.Bookings[last].Wire
-		b.HasStart = b.HasStart || c.out.Bookings[last].HasStart
-		b.IsGuess = b.IsGuess && c.out.Bookings[last].IsGuess
-		c.out.Bookings = c.out.Bookings[:last]
+}
+
+// chargePrefetch puts off the next prefetch of a job's priority, by so much of the link's time over the box's share of it.
+func (c *chooser) chargePrefetch(j *job, wire time.Duration) {
+	share := probeGain
+	if c.now < c.site.startsUntil {
+		share = prefetchShare
 	}
-	c.out.Bookings = append(c.out.Bookings, b)
+	if j.isGuess() {
+		share /= float64(c.view.BoxesInSite())
+	}
+	paidAt := &c.site.paidAt[j.priority]
+	*paidAt = min(max(*paidAt, c.now)+seconds(wire.Seconds()/share), c.now+j.priority.patience())
 }
 
 func (p Priority) isPrefetch() bool { return p == Soon || p == Background }
 
 // siteWait is how long until the site's budget has room for a job, if a reader's may join a queue
-// so long. A prefetch joins none. No job gives way beyond its turn, so a site-mate that books too
+// so long. A prefetch joins next to none. No job gives way beyond its turn, so a site-mate that books too
 // much can delay it only that long.
 func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Duration {
 	if len(j.attempts) > 0 { // it has had its turn
 		return 0
 	}
-	wire := c.uplink.wire(j.bytes())
+	ahead := c.site.booked.queue(c.now+from.RTT, c.uplink.wire(j.bytes()))
+	wait := ahead - queue
 	if j.priority.isPrefetch() {
-		queue = queue / 3
+		wait = max(ahead, c.site.paidAt[j.priority]-c.now) - queue/3
 	}
-	return min(c.site.booked.queue(c.now+from.RTT, wire)-queue, j.turn-c.now)
+	return min(wait, j.turn-c.now)
 }
 
-// release asks for as much of what is held as the uplink has room for.
-// It waits for half the queue to clear and then fills it, so that requests are few.
+// release asks for as much of what is held as there is room for. It waits for half the queue to clear and then fills it,
+// so that requests are few. A version whose sources are all busy is passed over, so that a thin source holds up nothing else.
 func (c *chooser) release() {
-	for queue := ownQueue / 2; len(c.held) > 0; queue = ownQueue {
-		j := c.held[0]
+	var passed []*version
+	for at, queue := 0, ownQueue/2; at < len(c.held) && len(passed) < maxPassedOver; {
+		j := c.held[at]
+		if slices.Contains(passed, j.version) {
+			at++
+			continue
+		}
 		c.dropLostRelays(j, c.now)
 		if c.isStillBlocked(j, queue) {
 			return
@@ -107,13 +123,46 @@ func (c *chooser) release() {
 		c.site.blocked = choice{}
 		from, ok := c.choose(j)
 		ok = ok && len(j.waiters) > 0
-		if ok && from.usesUplink() && !c.hasRoom(j, from, queue) {
+		isPaced := ok && from.usesUplink()
+		hasSource := true
+		if isPaced && !c.hasPathRoom(j, from, queue) {
+			from, hasSource = c.secondSource(j, from)
+		}
+		if isPaced && !c.hasRoom(j, from, queue) {
 			c.site.blocked = choice{job: j, from: from, at: c.now}
 			return
 		}
-		c.held = c.held[1:]
+		if !hasSource {
+			passed = append(passed, j.version)
+			continue
+		}
+		c.held = slices.Delete(c.held, at, at+1)
 		c.proceed(j, from, ok)
+		queue = ownQueue
 	}
+}
+
+// secondSource finds a box in another site that has room, and would send a reader's chunk before the best
+// had sent all that is held of the version. If there is none, it returns the best and false.
+func (c *chooser) secondSource(j *job, best Source) (Source, bool) {
+	if j.priority.isPrefetch() {
+		return best, false
+	}
+	held := 0
+	for _, other := range j.jobs {
+		if other.queued {
+			held += other.bytes()
+		}
+	}
+	limit := c.uplink.expect(best, held, c.now)
+	second, ok := c.chooseAmong(j, func(s Source) bool {
+		isSooner := s.usesUplink() && s.Setup+c.uplink.expect(s, j.bytes(), c.now) < limit
+		return isSooner && s.Role != NoReferral && c.hasPathRoom(j, s, ownQueue/2)
+	})
+	if !ok || c.ignores(second.Box) || c.view.Contact(second.Box).Slow {
+		return best, false
+	}
+	return second, true
 }
 
 // isStillBlocked spares each event a new choice of source for a job that can't be asked for anyway.
@@ -129,7 +178,7 @@ func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
 	return !c.hasRoom(j, last.from, queue)
 }
 
-// hasRoom reports whether a job may be asked of another site now. If only time is lacking, it asks
+// hasRoom reports whether the uplink has room for a job now. If only time is lacking, it asks
 // to be woken.
 func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
 	wait, inWindow := c.uplink.room(from, j.priority, queue, c.now)
@@ -138,4 +187,13 @@ func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
 		return false
 	}
 	return inWindow
+}
+
+// hasPathRoom is hasRoom for the way from a source's site.
+func (c *chooser) hasPathRoom(j *job, from Source, queue time.Duration) bool {
+	wait, inWindow := c.uplink.pathRoom(from, j.priority, queue, c.now)
+	if inWindow && wait > 0 {
+		c.wakeAt(c.now + wait + queue - ownQueue/2)
+	}
+	return inWindow && wait <= 0
 }

@@ -23,7 +23,7 @@ func TestATimetablePutsOffWhatABookingRunsInto(t *testing.T) {
 
 // sharePipe has several boxes fetch at once through one link, and tell each other of their bookings.
 // It returns the share of the link that they used, and the median queue.
-func sharePipe(t *testing.T, chunks int, priority Priority, afterStarts time.Duration) (used float64, queue time.Duration) {
+func sharePipe(t *testing.T, from Source, chunks int, who string, priority Priority, afterStarts time.Duration) (used float64, queue time.Duration) {
 	const (
 		speed = 80 * mbit
 		boxes = 4
@@ -31,7 +31,8 @@ func sharePipe(t *testing.T, chunks int, priority Priority, afterStarts time.Dur
 	)
 	var site []*pipe
 	for range boxes {
-		p := newPipe(t, speed, none, far)
+		p := newPipe(t, speed, none, from)
+		p.mates = boxes - 1
 		for range 30 {
 			p.fetch(Start, object.PieceChunks)
 		}
@@ -45,15 +46,15 @@ func sharePipe(t *testing.T, chunks int, priority Priority, afterStarts time.Dur
 		for _, p := range site {
 			p.now = now
 			for chunk := 0; chunk < chunks && now == began; chunk++ {
-				p.want("ann", priority, chunk)
+				p.want(who, priority, chunk)
 			}
 			for ; len(p.coming) > 0 && p.coming[0].at <= now; p.coming = p.coming[1:] {
-				p.send(far.Box, p.coming[0].Chunk, bytesOf(p.coming[0].Chunk))
+				p.send(from.Box, p.coming[0].Chunk, bytesOf(p.coming[0].Chunk))
 			}
 			e := p.Flush(now)
 			for _, a := range e.Asks {
-				queues = append(queues, max(0, free-now-far.RTT))
-				free = max(free, now+far.RTT) + seconds(object.ChunkBytes/speed)
+				queues = append(queues, max(0, free-now-from.RTT))
+				free = max(free, now+from.RTT) + seconds(object.ChunkBytes/speed)
 				p.coming = append(p.coming, answer{Ask: a, at: free})
 			}
 			for _, b := range e.Bookings {
@@ -66,21 +67,50 @@ func sharePipe(t *testing.T, chunks int, priority Priority, afterStarts time.Dur
 		}
 	}
 	slices.Sort(queues)
-	return float64(boxes*chunks) * object.ChunkBytes / speed / (free - began - far.RTT).Seconds(), queues[len(queues)/2]
+	return float64(boxes*chunks) * object.ChunkBytes / speed / (free - began - from.RTT).Seconds(), queues[len(queues)/2]
 }
 
 func TestSiteMatesDownloadsTogetherFillTheLinkAndNotItsQueue(t *testing.T) {
-	if used, queue := sharePipe(t, 30, Deep, 0); used < 0.9 || queue > 2*ownQueue {
+	if used, queue := sharePipe(t, far, 30, "ann", Deep, 0); used < 0.9 || queue > 2*ownQueue {
 		t.Errorf("they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
 	}
 }
 
-func TestPrefetchesLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
-	if used, queue := sharePipe(t, 2, Soon, 0); used > 0.6 || queue > 0 {
+func TestGuessesLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
+	// They begin in step, so at worst one finds a chunk of each of the other three ahead of it.
+	worst := seconds(3 * object.ChunkBytes / (80 * mbit))
+	if used, queue := sharePipe(t, near, 20, guesser, Background, 0); used > 0.6 || queue > worst {
 		t.Errorf("just after starts they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
 	}
-	if used, _ := sharePipe(t, 2, Soon, time.Minute/2); used < 0.75 {
+	if used, _ := sharePipe(t, near, 20, guesser, Background, time.Minute/2); used < 0.75 {
 		t.Errorf("long after any start they used %.0f%% of the link", 100*used)
+	}
+}
+
+func TestWhatIsWantedSoonLeavesHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
+	for pause, isHalved := range map[time.Duration]bool{0: true, time.Minute / 2: false} {
+		p := newPipe(t, 80*mbit, none, near)
+		for range 30 {
+			p.fetch(Start, object.PieceChunks)
+		}
+		p.now += pause
+		used := 7 * object.ChunkBytes / p.speed / (p.fetch(Soon, 7) - near.RTT).Seconds()
+		if isHalved && used > 0.6 || !isHalved && used < 0.75 {
+			t.Errorf("%v after a start it used %.0f%% of the link", pause, 100*used)
+		}
+	}
+}
+
+func TestSiteMatesAreToldOfBulkAndNotOfStartsOrGuesses(t *testing.T) {
+	for _, c := range []struct {
+		who      string
+		priority Priority
+		bookings int
+	}{{"ann", Start, 0}, {guesser, Background, 0}, {"ann", Rest, 1}, {guesser, Soon, 1}, {"repair", Background, 1}} {
+		s := play(t, near)
+		if e := s.want(c.who, c.priority, 0).Flush(s.now); len(e.Asks) != 1 || len(e.Bookings) != c.bookings {
+			t.Errorf("for %s at priority %d it made %d requests and %d bookings", c.who, c.priority, len(e.Asks), len(e.Bookings))
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ func (m *Machine) LimitSpeed(bytesPerSecond float64, now time.Duration) {
 		return
 	}
 	u.speed = bytesPerSecond
+	u.proved = min(u.proved, bytesPerSecond)
 	last := len(u.booked) - 1
 	if last >= 0 && u.booked[last].to > now+longestDebt {
 		u.booked = u.booked[:0]

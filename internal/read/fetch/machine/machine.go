@@ -101,6 +101,8 @@ type View interface {
 	Arriving(roster.Box) time.Duration
 	// Starved reports whether this box has lately had so little time to listen that a late answer may be its own doing.
 	Starved() bool
+	// BoxesInSite is how many share the uplink, this one included.
+	BoxesInSite() int
 }
 
 // An Ask is a request to send.
@@ -262,6 +264,9 @@ func (m *Machine) Fetching(v object.Version, chunk int) bool {
 // Want adds a waiter. hashes are the version's, or nil if the box lacks them, and then the waiter must want them too.
 func (m *Machine) Want(w Want, hashes object.ChunkHashes, now time.Duration) {
 	m.failOtherHistory(w.Record)
+	if w.Priority == Start && w.Chunk != ChunkHashes {
+		m.site.startsUntil = now + startMemory
+	}
 	v := m.versions[w.Record.Version]
 	if v == nil {
 		v = &version{rec: w.Record}

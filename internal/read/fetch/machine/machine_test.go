@@ -25,9 +25,13 @@ type script struct {
 	suspects []roster.Box
 	arriving map[roster.Box]time.Duration
 	searches []Search
+	mates    int
 }
 
 const ms = time.Millisecond
+
+// guesser is a waiter whose wants are optional.
+const guesser = "guesser"
 
 var (
 	lead = Source{Box: "lead", Site: "here", Role: Lead, Mate: true, RTT: 2 * ms}
@@ -48,6 +52,7 @@ func play(t *testing.T, sources ...Source) *script {
 }
 
 func (s *script) Sources(object.Record, int) []Source   { return s.sources }
+func (s *script) BoxesInSite() int                      { return 1 + s.mates }
 func (s *script) Starved() bool                         { return false }
 func (s *script) Arriving(box roster.Box) time.Duration { return s.arriving[box] }
 
@@ -58,7 +63,7 @@ func (s *script) Contact(box roster.Box) Contact {
 func (s *script) want(who any, p Priority, chunks ...int) *script {
 	for _, chunk := range chunks {
 		_, relay := who.(Relay)
-		s.Want(Want{Waiter: who, Record: s.rec, Chunk: chunk, Priority: p, Direct: relay}, s.hashes, s.now)
+		s.Want(Want{Waiter: who, Record: s.rec, Chunk: chunk, Priority: p, Direct: relay, Optional: who == guesser}, s.hashes, s.now)
 	}
 	return s
 }
@@ -298,7 +303,9 @@ func TestAReadDoesNotQueueBehindWhatASiteMateAskedForAndHasGivenUp(t *testing.T)
 	for chunk := range asked {
 		s.send("near", 10+chunk, bytesOf(10+chunk))
 	}
-	if next := s.effects()[:2]; !slices.Equal(next, []string{"ask near for 89", "ask near for 1"}) {
+	next := slices.Concat(s.effects(), s.after(slack).effects())
+	next = slices.DeleteFunc(next, func(effect string) bool { return strings.HasPrefix(effect, "give") })
+	if !slices.Equal(next, []string{"ask near for 89", "ask near for 1"}) {
 		t.Errorf("it went on with %v", next)
 	}
 }

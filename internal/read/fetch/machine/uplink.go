@@ -13,6 +13,8 @@ import (
 // speed, and within a window, which it widens until it has built a small queue of its own. A queue delays every answer,
 // where loss and jitter delay only some, and other people's queues are there when the box has asked for next to nothing.
 // That is how it tells a full link from a lossy, jittery or shared one.
+//
+// The other site's uplink may be the thinner, so the way from each site has a speed and a window too.
 
 const (
 	// ownQueue is how much the box may add to the link's queue.
@@ -25,6 +27,14 @@ const (
 	firstSpeed = 15e6
 	// weight is what one answer counts for in an average, which so follows the last megabyte or two.
 	weight = 1.0 / 16
+	// pathGain is probeGain for the way from one site, of which less is known. It widens that way's window too.
+	pathGain = 1.5
+	// firstPathSpeed is the most that is expected of a site of which there is no news, so a large read tries several at once.
+	firstPathSpeed = 2 * firstSpeed
+	// A late answer takes the speed of its way pathDoubt of the way down to its own, in proportion. It takes what the uplink
+	// has proved down by only uplinkDoubt, since the cause is nearly always a thin source, or a connection that has yet to open up.
+	pathDoubt   = 1.0 / 12
+	uplinkDoubt = 1.0 / 48
 	// pathMemory is how long what is known of a site is kept without news, so that a slow one gets another chance.
 	pathMemory = time.Minute
 )
@@ -65,25 +75,40 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 	return crossing{batch: l.batch, together: l.batch.asked, delivered: l.delivered}
 }
 
-// arrive updates the link's speed from one answer. The times are in seconds: took is the whole wait for it, beyond is
-// that less a round trip, and usual is how much of beyond an answer loses even on an idle link.
-func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) {
+// A sample is what one answer says of a link's speed.
+type sample struct {
+	// least is a lower bound, even if the round trip is not what it was thought to be.
+	// seen is the likeliest, or infinite if too little came to tell a slow link from a late one.
+	least, seen float64
+}
+
+// doubt lowers a speed toward the one that was seen, by a power of their ratio.
+func (s sample) doubt(speed, power float64) float64 {
+	return speed * math.Pow(min(1, s.seen/speed), power)
+}
+
+// arrive counts one answer, and raises the link's speed to what that proves. The times are in seconds: took is the whole wait
+// for it, beyond is that less a round trip, and usual is how much of beyond an answer loses even on an idle link.
+func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) sample {
 	const grain = 1e-3 // seconds, below which a time says more of the boxes than of the link
 	l.delivered += bytes
 	c.batch.arrived += bytes
 	// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
 	together := float64(c.batch.arrived)
 	meanwhile := float64(l.delivered - c.delivered)
-	l.speed = max(l.speed, together/(beyond+grain), meanwhile/(took+grain))
-	// One chunk alone can't tell a slow link from a late one.
-	if seen := max(together/(max(0, beyond-usual)+grain), meanwhile/took); seen < l.speed && meanwhile > object.ChunkBytes && together > object.ChunkBytes/2 {
-		l.speed += (seen - l.speed) * weight
+	s := sample{least: meanwhile / (took + grain), seen: math.Inf(1)}
+	if meanwhile > object.ChunkBytes && together > object.ChunkBytes/2 {
+		s.seen = max(together/(max(0, beyond-usual)+grain), meanwhile/took)
 	}
+	l.speed = max(l.speed, s.least, together/(beyond+grain))
+	return s
 }
 
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
 type uplink struct {
 	link
+	// proved is the most that it has been seen to carry, less any doubts since. Its speed is never taken to be lower.
+	proved float64
 	// lone is the mean of what a chunk takes beyond its round trip, in seconds, when the box has no queue of its own.
 	// The window is what the link carries in a round trip, that, and widened seconds more, which start afresh after a pause.
 	lone, widened float64
@@ -116,6 +141,8 @@ type path struct {
 	// excess is how far its own trips are above the uplink's. What delays them all is no reason to choose.
 	excess float64
 	heard  time.Duration
+	// free is when the site should have sent all that it has been asked for, less half a round trip.
+	free time.Duration
 }
 
 // A flight is a request to another site.
@@ -145,7 +172,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.lone + u.widened }
 
-// path takes a site of which there is no news to be as fast as any.
+// path gives a site of which there is no news a fresh start.
 func (u *uplink) path(site roster.Site, now time.Duration) *path {
 	p := u.paths[site]
 	if p == nil {
@@ -153,7 +180,7 @@ func (u *uplink) path(site roster.Site, now time.Duration) *path {
 		u.paths[site] = p
 	}
 	if now-p.heard >= pathMemory {
-		p.speed = u.speed
+		p.speed = min(u.speed, firstPathSpeed)
 		p.excess = 0
 	}
 	return p
@@ -173,8 +200,8 @@ func (u *uplink) wire(bytes int) time.Duration {
 	return seconds(float64(bytes) / (probeGain * u.speed))
 }
 
-// room is how long until a request to a source would find no more than queue ahead of it. It is
-// false if it must wait for an answer. What nobody is waiting for takes little of even an idle link.
+// room is how long until a request to a source would find no more than queue ahead of it on the uplink.
+// It is false if it must wait for an answer. What nobody is waiting for takes little of even an idle link.
 func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time.Duration, ok bool) {
 	if p == Background && u.flights > 0 && u.wire(u.owed) >= queue {
 		return 0, false
@@ -182,6 +209,16 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 	wait = u.booked.queue(now+s.RTT, 0) - queue
 	u.round.full = u.round.full || u.load >= 1 && wait <= 0
 	return wait, u.load < 1
+}
+
+// pathRoom is room for the way from a source's site.
+func (u *uplink) pathRoom(s Source, priority Priority, queue, now time.Duration) (wait time.Duration, ok bool) {
+	p := u.path(s.Site, now)
+	window := max(2*object.ChunkBytes, (u.window(s)+(pathGain-1)*s.RTT.Seconds())*p.speed)
+	if priority == Background {
+		window = ownQueue.Seconds() * p.speed
+	}
+	return p.free - now - queue, float64(p.owed) < window
 }
 
 func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
@@ -199,6 +236,7 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 		alone: alone,
 		first: first,
 	}
+	p.free = max(p.free, now) + seconds(float64(bytes)/(pathGain*p.speed))
 	u.load += f.share
 	u.flights++
 	u.booked.book(now+s.RTT, u.wire(bytes), now)
@@ -208,6 +246,9 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 func (u *uplink) ended(f flight) {
 	u.owed -= f.bytes
 	f.path.owed -= f.bytes
+	if f.path.owed == 0 {
+		f.path.free = 0
+	}
 	u.load -= f.share
 	u.flights--
 	if u.flights == 0 {
@@ -227,11 +268,12 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	u.lastAnswered = max(u.lastAnswered, now-took+f.rtt)
 	p.heard = now
 	usual := max(0, u.lone-object.ChunkBytes/u.speed)
-	p.arrive(f.far, f.bytes, took.Seconds(), beyond, usual)
-	u.arrive(f.near, f.bytes, took.Seconds(), beyond, usual)
+	far := p.arrive(f.far, f.bytes, took.Seconds(), beyond, usual)
+	near := u.arrive(f.near, f.bytes, took.Seconds(), beyond, usual)
 	wire := func(less int) float64 {
 		return max(float64(f.far.together-less)/p.speed, float64(f.near.together-less)/u.speed)
 	}
+	u.reconsider(p, near, far, beyond-usual > wire(0)+ownQueue.Seconds())
 	u.delay = max(0, beyond-wire(0))
 	if f.first {
 		trips := min(u.delay/rtt, 1/weight) // a pause of either box must not count for more than a round trip
@@ -241,6 +283,19 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 	if f.bytes > object.ChunkBytes/2 {
 		u.resize(f, max(0, beyond-wire(f.bytes)), rtt, now-took, now)
 	}
+}
+
+// reconsider lowers the speeds that an answer has shown to be too high. One that came in time shows only that little was asked for,
+// and one that came at its way's usual speed says nothing against what the uplink has proved.
+func (u *uplink) reconsider(p *path, near, far sample, isLate bool) {
+	if isLate && probeGain*far.seen < p.speed {
+		u.proved = near.doubt(u.proved, uplinkDoubt)
+	}
+	if isLate {
+		p.speed = far.doubt(p.speed, pathDoubt)
+	}
+	u.proved = max(u.proved, near.least)
+	u.speed = max(u.proved, near.doubt(u.speed, weight))
 }
 
 // resize moves the window once a round: down if even the round's quickest chunk met a queue, and up if the window held
