@@ -411,6 +411,7 @@ func (c *chooser) hedge(j *job, late *attempt) {
 		return
 	case ok && (isPaid || !c.ignores(from.Box) && (isStalled || !c.view.Contact(from.Box).Slow)):
 		c.Stats.Hedges++
+		c.hurryRestOfStart(j, *late)
 		c.ask(j, from)
 	case isStalled && !isQueued && !j.found:
 		// Every source has been asked, perhaps through a relay that passes nothing on. A search
@@ -427,5 +428,18 @@ func (c *chooser) hedge(j *job, late *attempt) {
 	}
 	if isTrial {
 		c.nextTrial = c.now + lostAfter
+	}
+}
+
+// hurryRestOfStart makes overdue the chunks that were asked for together with one that is being hedged. A reader needs all of a start.
+func (c *chooser) hurryRestOfStart(j *job, late attempt) {
+	for _, other := range j.jobs {
+		if j.priority != Start || other.priority != Start || other == j || len(other.attempts) == 0 {
+			continue
+		}
+		if a := &other.attempts[len(other.attempts)-1]; a.open && a.Box == late.Box && a.sent == late.sent {
+			a.due = c.now
+			c.wakeAt(c.now)
+		}
 	}
 }

@@ -57,3 +57,10 @@ func TestThousandsOfLateJobsAskForFewTicks(t *testing.T) {
 		t.Errorf("it asked for %d ticks in 2 s", ticks)
 	}
 }
+
+func TestWhenAStartsFirstChunkIsHedgedTheOthersFollowAtOnce(t *testing.T) {
+	s := play(t, near, far)
+	wake := s.want("ann", Start, 0, 1, 2).Flush(s.now).Wake
+	s.after(wake-s.now).then("ask far for 0", "doubt near")
+	s.after(0).then("ask far for 1", "ask far for 2", "doubt near")
+}
