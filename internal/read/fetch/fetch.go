@@ -283,6 +283,7 @@ func (v view) Sources(rec object.Record, chunk int) []machine.Source {
 // describe appends boxes to sources, but for this one and any that are not enrolled.
 func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role machine.Role) []machine.Source {
 	members := f.Catalog.Roster()
+	insideSite, _ := f.Net.RTT(f.self.Site)
 	for _, box := range boxes {
 		m, ok := members.Lookup(box)
 		if !ok || box == f.self.Box {
@@ -295,6 +296,9 @@ func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role ma
 		}
 		link := f.Net.Link(box)
 		s.RTT += link.Detour
+		if !link.Warm && link.Shared {
+			s.RTT += insideSite // at least one relay, at one end or the other
+		}
 		if !link.Warm && !link.Shared {
 			s.Setup = handshakeTrips * s.RTT
 			if m.Hidden() && !s.Mate {
