@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -10,10 +9,14 @@ import (
 	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
 // siteFirst is how long the site has to say that it has all of a read's bytes, before the holders are asked too. It is a few of its round trips.
 const siteFirst = 10 * time.Millisecond
+
+// bytesFirst is how long a read that is all start has for its bytes to come, before anyone is asked whether they will. They settle that by coming.
+const bytesFirst = 100 * time.Millisecond
 
 // serve answers with a choice of a.Record, within a limit, or fails with locate.ErrUnreachable.
 func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
@@ -74,12 +77,13 @@ func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 	cutOff := make(chan bool, 1)
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var delay time.Duration
+	if !c.decoded && needs.Span == c.span && c.span == c.span.Start() {
+		delay = bytesFirst
+		c.needs.AtHand = cancel
+	}
 	go func() {
-		var err error
-		if isWorthAsking(asking) {
-			_, err = s.Locator.Find(asking, needs)
-		}
-		cutOff <- errors.Is(err, locate.ErrUnreachable)
+		cutOff <- sleep.For(asking, delay) && isWorthAsking(asking) && s.Locator.IsCutOff(asking, needs)
 	}()
 	err := s.begin(ctx, q, a, c)
 	if err != nil || !<-cutOff {

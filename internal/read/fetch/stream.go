@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -63,6 +64,8 @@ type stream struct {
 	// Guarded by f.mu, as is next once the stream has asked for anything.
 	slots []slot // for the chunks from next on
 	err   error  // why the ChunkHashes didn't come
+	// atHand is the Want's.
+	atHand func()
 }
 
 // A slot is a chunk that is about to be yielded. If it is neither pending nor has a result, it is on the disk.
@@ -91,6 +94,7 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	s := f.newStream(ctx, rec, span, true)
 	s.from = f.describe(nil, want.Also, machine.Holder)
 	s.late = want.Late
+	s.atHand = want.AtHand
 	for i := range s.from {
 		s.from[i].Answered = want.Late
 	}
@@ -176,12 +180,20 @@ func (s *stream) deliver(r machine.Result) {
 	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
 		r.Ref = r.Ref.Hold() // which take passes on
 		s.slots[i] = slot{result: r}
+		s.tellIfAtHandLocked()
 	}
 	if r.Chunk == s.next || s.err != nil {
 		select {
 		case s.ready <- struct{}{}:
 		default:
 		}
+	}
+}
+
+func (s *stream) tellIfAtHandLocked() {
+	isAway := func(slot slot) bool { return slot.pending || slot.result.Err != nil }
+	if s.atHand != nil && s.asked == s.end && !slices.ContainsFunc(s.slots, isAway) {
+		s.atHand()
 	}
 }
 
@@ -322,6 +334,7 @@ func (s *stream) fill() {
 			}
 		}
 		s.f.expectLocked(s.rec, next, now)
+		s.tellIfAtHandLocked()
 	})
 }
 

@@ -193,6 +193,8 @@ type Want struct {
 	Late bool
 	// Failed are boxes that should have sent them, and did not. If there are any, a trusted holder's word goes before the floor's.
 	Failed []roster.Box
+	// AtHand, if set, is called by a fetch of them once all are on this box. It must not block.
+	AtHand func()
 }
 
 // A Finding is the result of a Search.
