@@ -188,7 +188,7 @@ type sending struct {
 
 func (b *townBox) connection(to *townBox) *connection {
 	if b.connections[to] == nil {
-		b.connections[to] = &connection{from: b, to: to, window: 8 * segmentBytes}
+		b.connections[to] = &connection{from: b, to: to, window: segmentBytes}
 	}
 	return b.connections[to]
 }
