@@ -19,6 +19,8 @@ const (
 	choiceLife = 100 * time.Millisecond
 	// longestBooking bounds what one Booking may claim.
 	longestBooking = 250 * time.Millisecond
+	// A second source is allowed coldTrips, since its connection may have yet to open up, and the reader waits for the last chunk.
+	coldTrips = 2
 	// maxPassedOver bounds the versions that one event looks beyond, for a job whose source has room.
 	maxPassedOver = 8
 )
@@ -156,7 +158,7 @@ func (c *chooser) secondSource(j *job, best Source) (Source, bool) {
 	}
 	limit := c.uplink.expect(best, held, c.now)
 	second, ok := c.chooseAmong(j, func(s Source) bool {
-		isSooner := s.usesUplink() && s.Setup+c.uplink.expect(s, j.bytes(), c.now) < limit
+		isSooner := s.usesUplink() && s.Setup+coldTrips*s.RTT+c.uplink.expect(s, j.bytes(), c.now) < limit
 		return isSooner && s.Role != NoReferral && c.hasPathRoom(j, s, ownQueue/2)
 	})
 	if !ok || c.ignores(second.Box) || c.view.Contact(second.Box).Slow {
@@ -191,7 +193,8 @@ func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
 
 // hasPathRoom is hasRoom for the way from a source's site.
 func (c *chooser) hasPathRoom(j *job, from Source, queue time.Duration) bool {
-	wait, inWindow := c.uplink.pathRoom(from, j.priority, queue, c.now)
+	isNearest := !slices.ContainsFunc(c.sources, func(s Source) bool { return s.usesUplink() && s.RTT < from.RTT })
+	wait, inWindow := c.uplink.pathRoom(from, j.priority, isNearest, queue, c.now)
 	if inWindow && wait > 0 {
 		c.wakeAt(c.now + wait + queue - ownQueue/2)
 	}

@@ -250,7 +250,7 @@ func (t *town) size(median, sigma, most float64) int64 {
 
 // BenchmarkATownsWaits reports how long starts and large reads take, among guesses, in the first minute of towns of unequal uplinks.
 func BenchmarkATownsWaits(b *testing.B) {
-	for _, load := range []float64{1, 3} {
+	for _, load := range []float64{1, 2} {
 		b.Run(fmt.Sprint("load ", load), func(b *testing.B) {
 			var starts, finishes, soon []time.Duration
 			asks, bookings := 0, 0

@@ -29,8 +29,9 @@ const (
 	weight = 1.0 / 16
 	// pathGain is probeGain for the way from one site, of which less is known. It widens that way's window too.
 	pathGain = 1.5
-	// firstPathSpeed is the most that is expected of a site of which there is no news, so a large read tries several at once.
-	firstPathSpeed = 2 * firstSpeed
+	// A site that is not the nearest may owe provedGain times what it has proved that it sends in a round trip.
+	// So it is tried as TCP would try it, and a read's last byte doesn't wait for a source that was given too much.
+	provedGain = 2.5
 	// A late answer takes the speed of its way pathDoubt of the way down to its own, in proportion. It takes what the uplink
 	// has proved down by only uplinkDoubt, since the cause is nearly always a thin source, or a connection that has yet to open up.
 	pathDoubt   = 1.0 / 12
@@ -41,7 +42,9 @@ const (
 
 // A link is something that answers must cross: this site's uplink, or the whole way from one other site.
 type link struct {
-	speed           float64 // bytes a second, lately, at best
+	speed float64 // bytes a second, lately, at best
+	// proved is the most that it has been seen to carry, less any doubts since.
+	proved          float64
 	owed, delivered int
 	batch           *batch // what has been asked since the last Flush
 }
@@ -100,6 +103,7 @@ func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) sample
 	if meanwhile > object.ChunkBytes && together > object.ChunkBytes/2 {
 		s.seen = max(together/(max(0, beyond-usual)+grain), meanwhile/took)
 	}
+	l.proved = max(l.proved, s.least)
 	l.speed = max(l.speed, s.least, together/(beyond+grain))
 	return s
 }
@@ -107,8 +111,6 @@ func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) sample
 // An uplink is what the box has asked of other sites, and what it has learned from their answers.
 type uplink struct {
 	link
-	// proved is the most that it has been seen to carry, less any doubts since. Its speed is never taken to be lower.
-	proved float64
 	// lone is the mean of what a chunk takes beyond its round trip, in seconds, when the box has no queue of its own.
 	// The window is what the link carries in a round trip, that, and widened seconds more, which start afresh after a pause.
 	lone, widened float64
@@ -172,7 +174,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.lone + u.widened }
 
-// path gives a site of which there is no news a fresh start.
+// path takes a site of which there is no news to be as fast as any.
 func (u *uplink) path(site roster.Site, now time.Duration) *path {
 	p := u.paths[site]
 	if p == nil {
@@ -180,7 +182,8 @@ func (u *uplink) path(site roster.Site, now time.Duration) *path {
 		u.paths[site] = p
 	}
 	if now-p.heard >= pathMemory {
-		p.speed = min(u.speed, firstPathSpeed)
+		p.speed = u.speed
+		p.proved = 0
 		p.excess = 0
 	}
 	return p
@@ -212,9 +215,13 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 }
 
 // pathRoom is room for the way from a source's site.
-func (u *uplink) pathRoom(s Source, priority Priority, queue, now time.Duration) (wait time.Duration, ok bool) {
+func (u *uplink) pathRoom(s Source, priority Priority, isNearest bool, queue, now time.Duration) (wait time.Duration, ok bool) {
 	p := u.path(s.Site, now)
-	window := max(2*object.ChunkBytes, (u.window(s)+(pathGain-1)*s.RTT.Seconds())*p.speed)
+	window := (u.window(s) + (pathGain-1)*s.RTT.Seconds()) * p.speed
+	if !isNearest {
+		window = min(window, provedGain*p.proved*u.window(s))
+	}
+	window = max(window, 2*object.ChunkBytes)
 	if priority == Background {
 		window = ownQueue.Seconds() * p.speed
 	}
@@ -286,15 +293,15 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 }
 
 // reconsider lowers the speeds that an answer has shown to be too high. One that came in time shows only that little was asked for,
-// and one that came at its way's usual speed says nothing against what the uplink has proved.
+// and one that came as fast as its way has ever been says nothing against what the uplink has proved.
 func (u *uplink) reconsider(p *path, near, far sample, isLate bool) {
-	if isLate && probeGain*far.seen < p.speed {
+	if isLate && probeGain*far.seen < p.proved {
 		u.proved = near.doubt(u.proved, uplinkDoubt)
 	}
 	if isLate {
 		p.speed = far.doubt(p.speed, pathDoubt)
+		p.proved = min(p.proved, p.speed)
 	}
-	u.proved = max(u.proved, near.least)
 	u.speed = max(u.proved, near.doubt(u.speed, weight))
 }
 
