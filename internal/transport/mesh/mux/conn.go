@@ -61,6 +61,7 @@ type Conn struct {
 	reading  []*Wire   // the lanes that are being read
 	moved    time.Time // when a piece was last taken from the queue
 	retry    *time.Timer
+	pushed   pushWindow
 	lastID   uint64
 	calls    map[uint64]*call    // ours, awaiting an answer
 	requests map[uint64]*request // theirs, until the answer starts to leave

@@ -99,6 +99,7 @@ func (c *Conn) spread(b *batch, lanes []*lane) (time.Duration, error) {
 	narrow := false
 	shares[0].look()
 	c.mu.Lock()
+	c.openPushWindowLocked(shares)
 	if shares[0].window.Paced > 0 && !shares[0].lossy {
 		c.dealByRateLocked(shares)
 	}
@@ -218,10 +219,12 @@ func (c *Conn) fillLocked(s *share, class peer.Class, bytes int) {
 		s.pieces = append(s.pieces, p)
 		s.bytes = s.bytes + len(p.bytes) + FrameOverheadBytes
 		s.used = c.moved
+		c.pushed.given += len(p.bytes)
+		c.pushed.room -= len(p.bytes)
 	}
 }
 
 // sendableLocked keeps a goodbye off the lanes: the first connection is closed once it has been heard.
 func (c *Conn) sendableLocked(class peer.Class) bool {
-	return c.queue.lists[class].head != nil && c.goodbyeType == 0
+	return c.queue.lists[class].head != nil && c.goodbyeType == 0 && c.mayPushLocked(class)
 }
