@@ -164,6 +164,25 @@ func TestBulkIsNotHeldToOnePacedLaneWhoseWindowHasStoppedGrowing(t *testing.T) {
 	})
 }
 
+func TestWhatIsPushedBeginsWithLessThanTheLanesWindowsAndSoonGrows(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		w.window = 8 << 20
+		w.paced = true
+		a, b := w.pair(func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil })
+		time.Sleep(time.Second)
+		before := w.written.Load()
+		for range 64 {
+			a.Send(b.member.Box, peer.Message{Kind: kindOther, Class: peer.Bulk, Body: make([]byte, object.ChunkBytes)})
+		}
+		time.Sleep(15 * time.Millisecond)
+		first := w.written.Load() - before
+		time.Sleep(150 * time.Millisecond)
+		if all := w.written.Load() - before; first > 512<<10 || all < 64*object.ChunkBytes {
+			t.Errorf("%d bytes left in the first round trip, and %d in eight", first, all)
+		}
+	})
+}
+
 func TestAStartIsSharedAmongPacedLanesThoughOneHasRoomForIt(t *testing.T) {
 	// On more threads the writer may begin before the whole start is queued, and can share out only what it has.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

@@ -14,7 +14,7 @@ const (
 	// pushQueue and pushGain are that little. They are the queue that a push builds, and what lets it find out that the path is faster.
 	pushQueue = 6 * time.Millisecond
 	pushGain  = 1.5
-	// leastPushSpeed, in bytes a second, is allowed whatever has been measured. Other people's queues would otherwise starve a push.
+	// leastPushSpeed, in bytes a second, and bulkWindowBytes are allowed whatever has been measured. Other people's queues would otherwise starve a push.
 	leastPushSpeed = 10e6
 	// pushSpeedKept of the speed outlasts a round trip that fell short of it, so one late acknowledgement costs little.
 	pushSpeedKept = 0.75
@@ -48,7 +48,7 @@ func (w *pushWindow) open(undelivered int, rtt time.Duration, now time.Time) {
 		w.delivered = delivered
 		w.isFull = false
 	}
-	w.room = int(w.speed*(pushGain*rtt.Seconds()+pushQueue.Seconds())) - undelivered
+	w.room = max(bulkWindowBytes, int(w.speed*(pushGain*rtt.Seconds()+pushQueue.Seconds()))) - undelivered
 }
 
 // openPushWindowLocked looks at every lane, but only while something waits to be pushed.
@@ -57,12 +57,17 @@ func (c *Conn) openPushWindowLocked(shares []share) {
 	if !isPushed(c.queue.lists[peer.Bulk].head) && !isPushed(c.queue.lists[peer.Background].head) {
 		return
 	}
-	undelivered := 0
+	var undelivered, heldUp int
 	for i := range shares {
 		shares[i].look()
-		undelivered += shares[i].window.InFlight + shares[i].window.Unsent
+		w := shares[i].window
+		undelivered += w.InFlight + w.Unsent
+		if w.Repairing || w.Stalled {
+			heldUp += w.Unsent
+		}
 	}
 	c.pushed.open(undelivered, shares[0].window.MinRTT, time.Now())
+	c.pushed.room += heldUp // which waits for a lost packet, and is in no link's queue
 }
 
 // mayPushLocked reports whether a class's first frame may go, as far as the window is concerned.
