@@ -35,8 +35,8 @@ type siteBudget struct {
 	startsUntil time.Duration
 	// paidAt is when the box's share of the link will have paid for its prefetches, by priority.
 	paidAt [Background + 1]time.Duration
-	// blocked is the held job that last found no room.
-	blocked choice
+	// blocked has the held job that last found no room, by priority.
+	blocked [Background + 1]choice
 }
 
 // A choice is the source that a job was given, and when.
@@ -108,40 +108,67 @@ func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Durati
 	return min(wait, j.turn-c.now)
 }
 
-// release asks for as much of what is held as there is room for. It waits for half the queue to clear and then fills it,
-// so that requests are few. A version whose sources are all busy is passed over, so that a thin source holds up nothing else.
+// release asks for as much of what is held as there is room for. It waits for half the queue to clear and then fills it, so that
+// requests are few. A prefetch that must wait holds up no read, and a version whose sources are all busy holds up no other.
 func (c *chooser) release() {
 	var passed []*version
+	var isWaiting [Background + 1]bool
 	for at, queue := 0, ownQueue/2; at < len(c.held) && len(passed) < maxPassedOver; {
 		j := c.held[at]
-		if slices.Contains(passed, j.version) {
+		givesWay := j.priority == Soon || j.isGuess()
+		if slices.Contains(passed, j.version) || givesWay && isWaiting[j.priority] {
 			at++
 			continue
 		}
-		c.dropLostRelays(j, c.now)
-		if c.isStillBlocked(j, queue) {
-			return
+		switch c.tryHeld(at, queue) {
+		case released:
+			queue = ownQueue
+		case noSourceHasRoom:
+			passed = append(passed, j.version)
+		case uplinkIsFull:
+			if !givesWay {
+				return
+			}
+			isWaiting[j.priority] = true
 		}
-		c.site.blocked = choice{}
-		from, ok := c.choose(j)
-		ok = ok && len(j.waiters) > 0
-		isPaced := ok && from.usesUplink()
-		hasSource := true
-		if isPaced && !c.hasPathRoom(j, from, queue) {
+	}
+}
+
+// A verdict is what became of a held job.
+type verdict int
+
+const (
+	released verdict = iota
+	uplinkIsFull
+	noSourceHasRoom
+)
+
+// tryHeld lets the job at a place among the held go on, if it would find no more than queue ahead of it.
+func (c *chooser) tryHeld(at int, queue time.Duration) verdict {
+	j := c.held[at]
+	c.dropLostRelays(j, c.now)
+	if c.isStillBlocked(j, queue) {
+		return uplinkIsFull
+	}
+	c.site.blocked[j.priority] = choice{}
+	from, ok := c.choose(j)
+	ok = ok && len(j.waiters) > 0
+	if ok && from.usesUplink() {
+		hasSource := c.hasPathRoom(j, from, queue)
+		if !hasSource {
 			from, hasSource = c.secondSource(j, from)
 		}
-		if isPaced && !c.hasRoom(j, from, queue) {
-			c.site.blocked = choice{job: j, from: from, at: c.now}
-			return
+		if !c.hasRoom(j, from, queue) {
+			c.site.blocked[j.priority] = choice{job: j, from: from, at: c.now}
+			return uplinkIsFull
 		}
 		if !hasSource {
-			passed = append(passed, j.version)
-			continue
+			return noSourceHasRoom
 		}
-		c.held = slices.Delete(c.held, at, at+1)
-		c.proceed(j, from, ok)
-		queue = ownQueue
 	}
+	c.held = slices.Delete(c.held, at, at+1)
+	c.proceed(j, from, ok)
+	return released
 }
 
 // secondSource finds a box in another site that has room, and would send a reader's chunk before the best
@@ -169,7 +196,7 @@ func (c *chooser) secondSource(j *job, best Source) (Source, bool) {
 
 // isStillBlocked spares each event a new choice of source for a job that can't be asked for anyway.
 func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
-	last := c.site.blocked
+	last := c.site.blocked[j.priority]
 	if last.job != j || len(j.waiters) == 0 || c.now-last.at >= choiceLife {
 		return false
 	}

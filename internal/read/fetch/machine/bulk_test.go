@@ -101,6 +101,15 @@ func TestWhatIsWantedSoonLeavesHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.
 	}
 }
 
+func TestAPrefetchThatWaitsForItsShareOfTheLinkHoldsUpNoRead(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(20*ms).send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want(guesser, Soon, 10, 11).then("ask near for 10")
+	s.after(4*ms).send("near", 10, bytesOf(10))
+	s.want("ann", Rest, 1).then("ask near for 1", "give guesser 10")
+}
+
 func TestSiteMatesAreToldOfBulkAndNotOfStartsOrGuesses(t *testing.T) {
 	for _, c := range []struct {
 		who      string

@@ -36,6 +36,8 @@ const (
 	// has proved down by only uplinkDoubt, since the cause is nearly always a thin source, or a connection that has yet to open up.
 	pathDoubt   = 1.0 / 12
 	uplinkDoubt = 1.0 / 48
+	// A chunk counts when its last byte comes, so straddlingBytes of those that come during a request may have crossed before it.
+	straddlingBytes = 2 * object.ChunkBytes
 	// pathMemory is how long what is known of a site is kept without news, so that a slow one gets another chance.
 	pathMemory = time.Minute
 )
@@ -80,9 +82,10 @@ func (l *link) ask(bytes int, now time.Duration) crossing {
 
 // A sample is what one answer says of a link's speed.
 type sample struct {
-	// least is a lower bound, even if the round trip is not what it was thought to be.
+	// least is a lower bound, even if the round trip is not what it was thought to be, and sure is one even if
+	// straddlingBytes had crossed before the request was made.
 	// seen is the likeliest, or infinite if too little came to tell a slow link from a late one.
-	least, seen float64
+	least, sure, seen float64
 }
 
 // doubt lowers a speed toward the one that was seen, by a power of their ratio.
@@ -99,11 +102,10 @@ func (l *link) arrive(c crossing, bytes int, took, beyond, usual float64) sample
 	// Both are lower bounds: what was asked for together came after one round trip, and all that came meanwhile crossed the link.
 	together := float64(c.batch.arrived)
 	meanwhile := float64(l.delivered - c.delivered)
-	s := sample{least: meanwhile / (took + grain), seen: math.Inf(1)}
+	s := sample{least: meanwhile / (took + grain), sure: (meanwhile - straddlingBytes) / (took + grain), seen: math.Inf(1)}
 	if meanwhile > object.ChunkBytes && together > object.ChunkBytes/2 {
 		s.seen = max(together/(max(0, beyond-usual)+grain), meanwhile/took)
 	}
-	l.proved = max(l.proved, s.least)
 	l.speed = max(l.speed, s.least, together/(beyond+grain))
 	return s
 }
@@ -302,6 +304,8 @@ func (u *uplink) reconsider(p *path, near, far sample, isLate bool) {
 		p.speed = far.doubt(p.speed, pathDoubt)
 		p.proved = min(p.proved, p.speed)
 	}
+	p.proved = max(p.proved, far.least)
+	u.proved = max(u.proved, near.sure)
 	u.speed = max(u.proved, near.doubt(u.speed, weight))
 }
 
