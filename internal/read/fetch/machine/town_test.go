@@ -203,7 +203,8 @@ var zeros = make([]byte, object.ChunkBytes)
 
 func (c *connection) send() {
 	t := c.from.town
-	source, sink := c.from.site, c.to.site
+	source := c.from.site
+	sink := c.to.site
 	rtt := source.rtt(sink)
 	speed := min(source.speed, sink.speed)
 	for len(c.waiting) > 0 && c.inFlight < c.window {
@@ -253,7 +254,7 @@ func BenchmarkATownsWaits(b *testing.B) {
 	for _, load := range []float64{1, 2} {
 		b.Run(fmt.Sprint("load ", load), func(b *testing.B) {
 			var starts, finishes, soon []time.Duration
-			asks, bookings := 0, 0
+			var asks, bookings int
 			for seed := range uint64(8) {
 				t := newTown(seed)
 				var all []*townBox
