@@ -115,7 +115,13 @@ func TestSiteMatesAreToldOfBulkAndNotOfStartsOrGuesses(t *testing.T) {
 		who      string
 		priority Priority
 		bookings int
-	}{{"ann", Start, 0}, {guesser, Background, 0}, {"ann", Rest, 1}, {guesser, Soon, 1}, {"repair", Background, 1}} {
+	}{
+		{who: "ann", priority: Start},
+		{who: guesser, priority: Background},
+		{who: "ann", priority: Rest, bookings: 1},
+		{who: guesser, priority: Soon, bookings: 1},
+		{who: "repair", priority: Background, bookings: 1},
+	} {
 		s := play(t, near)
 		if e := s.want(c.who, c.priority, 0).Flush(s.now); len(e.Asks) != 1 || len(e.Bookings) != c.bookings {
 			t.Errorf("for %s at priority %d it made %d requests and %d bookings", c.who, c.priority, len(e.Asks), len(e.Bookings))
