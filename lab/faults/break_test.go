@@ -184,3 +184,5 @@ func (tr *trial) corrupt(b *harness.Box, writes ...saved) {
 	}
 	tr.audit.expose(b)
 }
+
+func packOf(b *harness.Box) string { return filepath.Join(b.DataDir, "demand", "pack") }

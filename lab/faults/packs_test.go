@@ -12,8 +12,6 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func packOf(b *harness.Box) string { return filepath.Join(b.DataDir, "demand", "pack") }
-
 // Every disk is full of demand copies, so each new floor copy makes a pack shrink.
 func TestPacksAreTornRottenAndTakenAwayOnFullDisks(t *testing.T) {
 	const diskBytes = 30_000_000
