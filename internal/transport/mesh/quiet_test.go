@@ -100,3 +100,27 @@ func TestEquallyBusySiteMatesSeldomTryEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASitesGatewayDialsAWayRoundAFarBoxThatStandsAside(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		holder := s.holder.member.Box
+		if err := s.asker.echo(s.farGateway.member.Box); err != nil {
+			t.Fatal(err)
+		}
+		for _, h := range []*host{s.asker, s.gateway} {
+			h.mu.Lock()
+			h.links[holder].nextDial = time.Now().Add(refusedBackoff) // not crowded, and not due
+			h.mu.Unlock()
+		}
+		s.farGateway.StandAside(true)
+		time.Sleep(10 * time.Second)
+		if s.asker.Link(holder).Warm {
+			t.Error("a box that is no gateway dialled")
+		}
+		venue{world: w}.setCable(s.farGateway, time.Second)
+		if _, took, _ := s.ask(t, peer.KindHave); took > 200*time.Millisecond {
+			t.Errorf("its call took %v", took)
+		}
+	})
+}

@@ -46,13 +46,14 @@ func (m *Mesh) warmWayLocked(to roster.Box, from sender) *connection {
 	if !m.isOther(site) || from == ownMessage && m.sites.Silent(site) {
 		return nil
 	}
-	if c := m.crossingLocked(site, roster.Score(to, 0)); c != nil {
-		return c
-	}
-	if from == ownMessage {
+	crossing := m.crossingLocked(site, roster.Score(to, 0))
+	if from == ownMessage && (crossing == nil || crossing.theirs.aside) {
 		if c := m.gatewayLocked(site); c != nil {
 			return c
 		}
+	}
+	if crossing != nil {
+		return crossing
 	}
 	// A connection that is only late is no reason for a handshake, which would make a busy box later still.
 	crossings := m.crossings[site]
@@ -78,11 +79,12 @@ func (m *Mesh) crossingLocked(site roster.Site, key uint64) (slow *connection) {
 }
 
 // bypassLocked opens another way to a site, if the only boxes there that this one is connected to stand aside.
+// Only the gateway does, and its site-mates go by way of it.
 //
 // When many boxes start together they all do, until their connections have settled. So one that stands aside itself seeks no
 // way, and none tries a third box: otherwise each would dial every other, and none would ever settle.
 func (m *Mesh) bypassLocked(site roster.Site) {
-	if m.isAsideLocked() || len(m.crossings[site]) > 1 {
+	if m.isAsideLocked() || len(m.crossings[site]) > 1 || m.gatewayLocked(site) != nil {
 		return
 	}
 	hasWay := slices.ContainsFunc(m.crossings[site], func(c *connection) bool { return !c.theirs.aside })
