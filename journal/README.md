@@ -50,6 +50,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [one-resolution](one-resolution.md): one view for each request, and signed excerpts in place of loans
 - [what-a-box-was-told](what-a-box-was-told.md): a late box syncs the excerpts that have news, and never goes back from them
 - [cost-of-a-read](cost-of-a-read.md): ready answers, the memory cache, and the distance to the roofline
+- [fewer-messages](fewer-messages.md): unread orders, pushed batches, and dials that nobody awaits
 - [quiet-box](quiet-box.md): the CPU of a box with few readers
 - [restarts-and-reads](restarts-and-reads.md): an order as one more source, and ports that open late
 - [express-lane](express-lane.md): a hit at about nginx's rate. **Replaced** by front-door.
