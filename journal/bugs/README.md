@@ -38,6 +38,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
+| [site-mates-prefetches-fill-the-link](site-mates-prefetches-fill-the-link.md) | what several boxes want soon leaves no room for starts | `TestKnownIssueSiteMatesPrefetchesTogetherLeaveHalfOfTheLinkWhileStartsAreLikely` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
