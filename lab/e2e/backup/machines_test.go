@@ -57,7 +57,10 @@ func TestABackupInS3IsRestoredOntoNewMachinesWithOnlyAKeptCopyOfTheKeys(t *testi
 
 	expectVersions(t, machines, objects)
 	harness.Must(t, machines[1].Get("staff/anything").Has(http.StatusUnauthorized))
-	harness.MustRun(t, "revoke", n.Boxes[0].Name, "--admin-url", first.AdminURL, "--token", n.Token)
+	revoke := []string{"revoke", n.Boxes[0].Name, "--admin-url", first.AdminURL, "--token", n.Token}
+	refuses(t, revoke, "confirm-recovery")
+	harness.MustRun(t, "confirm-recovery", "--admin-url", first.AdminURL, "--token", n.Token)
+	harness.MustRun(t, revoke...)
 	harness.Must(t, harness.OnFloor(machines, machines[2].Publish("maps/next", []byte("it goes on"))))
 }
 
