@@ -474,7 +474,7 @@ The other I first put down to slow dials, wrongly. That box's ledger was behind,
 
     tidewater-lab generate target --boxes N --machines M --shrink 10 --out target
 
-Then `plan`, `run` and `merge`, as in [lab.md](../docs/reference/lab.md#on-several-machines). Each box brings 100 reads
+Then `plan`, `run` and `merge`, as in [lab.md](../lab/bench/README.md#on-several-machines). Each box brings 100 reads
 a second, 50 objects and 750 riders. Round trips are 2 to 80 ms, and uplinks 100 Mbit/s to 5 Gbit/s. Caches start empty
 and get the full rate at once. After 30 s of warmup come 60 s: the peak, a flash crowd on one clip, the boxes of one
 machine in twenty (and at least one) killed and started again, a cut that takes a twelfth of the boxes, and the

@@ -63,7 +63,7 @@ Near the end, the boxes took 1.4 cores of the mean machine, and the clients, lin
     tidewater-lab run target --plan plan --host NAME --start-file start --linger 15s --binary ./box --out NAME
     tidewater-lab merge target NAME1 NAME2 ... --out whole
 
-[The lab's reference](../../docs/reference/lab.md#on-several-machines) explains them. `./box` is a script that runs
+[The lab's reference](../../lab/bench/README.md#on-several-machines) explains them. `./box` is a script that runs
 `GOMAXPROCS=1 nice -n 5 tidewater "$@"`, except for the first box, which got four threads and the usual priority.
 Those commands play 550 s. In this run each machine's share was edited before the start, to bring the faults forward to
 the times above and to end at 179 s. Next time give every machine eight cores, and the ramp two minutes.

@@ -1,4 +1,4 @@
-// Package figures works a run's report out from its record. docs/reference/lab.md defines the main ones.
+// Package figures works a run's report out from its record. lab/bench/README.md defines the main ones.
 package figures
 
 import (

@@ -1,5 +1,5 @@
 // Package workload reads and writes the lab's input: a folder of four CSV files that say
-// what a network looks like and what happens to it. docs/reference/lab.md describes the format.
+// what a network looks like and what happens to it. lab/workloads/README.md describes the format.
 package workload
 
 import (
