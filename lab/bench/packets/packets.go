@@ -1,5 +1,5 @@
 // Package packets joins boxes by links that shape IP packets, so that the kernel's own TCP and UDP run
-// from end to end. docs/reference/links.md says what it models and what it leaves out.
+// from end to end. lab/bench/README.md says what it models and what it leaves out.
 //
 // Each host has a network namespace, and a virtual Ethernet cable to the lab's. The kernel carries what a
 // host exchanges with the lab, which is how clients reach it. What it sends to other hosts is taken off the
