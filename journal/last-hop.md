@@ -25,8 +25,8 @@ An idle connection is now a ticket in one epoll set. Parking every one at once w
 keep their goroutines for up to half a second. The collector's slack is twice what it scans, where it was half, within a quarter of the free memory.
 Half of the free memory was tried first: it took a box of 300 MB to 255 under attack, from 215.
 
-With both changes, in one run, the p99 was 5.3 ms in 253 MB. There were 9 collections, of 84 ms. A burst of 5,000 handshakes, of which 42% had failed, was served in 2.4 s with none failing.
-In that second connected riders' p99 was 426 ms, but the load's own process was late too.
+With both changes, the p99 was 5.3, 2.7 and 2.6 ms, in 253 to 269 MB. There were 9 collections, of about 80 ms. A burst of 5,000 handshakes, of which 42% had failed, was served in 2.4 s with none failing.
+In that second connected riders' p99 was about 430 ms, in both runs. That was not traced: a batch may grow to 1,024 handshakes.
 
 ## The attack that failed now and then
 
@@ -47,6 +47,9 @@ Those who failed had all asked in the first 0.3 s. There were three causes.
 
 **What is left is TLS.** In the second attack's first second, 63% of the CPU is in `crypto/tls`, and 13% in the collector. So 4,000 handshakes are a second of two threads, and someone must be last.
 
+On shared Intel cores the other 22 attacks had a p99 of 461 ms at most, and a peak of 232 MB of 300.
+Giving the last in line its turn only if it had come after the burst, and not at its end, changed nothing: 488 to 1,129 ms against 600 to 1,484, in six runs each.
+
 | only reasoned about | why not |
 | --- | --- |
 | A line for each shape of ClientHello | It would pass the test, whose strangers happen to offer other protocols than its riders. A real stranger copies a browser's. |
@@ -61,5 +64,5 @@ CPU for a read over HTTP/2 on two cores, over that of nginx 1.31 with a current 
 | --- | --- | --- | --- | --- | --- |
 | 1.14 | 0.75 | 1.03 | 0.93 | 0.97 | 0.98 |
 
-The aim was 0.8, and is missed. In the last column, Go's AES-GCM is 26%, the kernel 27%, and copies 13%, of which the first, 8%, loads the chunk from memory and can't be saved.
+The aim was 0.8, and is missed. Over 19,900 names, in their first 6 s, it was 1.22. In the last column, Go's AES-GCM is 26%, the kernel 27%, and copies 13%, of which the first, 8%, loads the chunk from memory and can't be saved.
 A record layer of our own would save the other 5%. Only AES with the VAES instructions, which Go lacks, would save another 13%.

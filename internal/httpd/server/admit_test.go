@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"runtime"
 	"runtime/metrics"
 	"strconv"
@@ -21,7 +22,7 @@ import (
 	"harborline.example/tidewater/internal/httpd/exchange"
 )
 
-// aCrowd is a frontend that gives each connection one answer in each round of the scheduler, as a starved box does.
+// aCrowd is a frontend that gives each connection one answer in each of the port's rounds, as a starved box does.
 type aCrowd struct {
 	http.Handler
 	riders int
@@ -65,8 +66,16 @@ func startOwnClock(t *testing.T, limit time.Duration) (check func()) {
 
 func (c *aCrowd) Takes(string) bool { return true }
 
+// TakeUp waits in the runtime's poller. A crowd that only yielded would leave the sockets to the runtime's
+// monitor thread, and a round would have as many answers as a busy machine made that thread wait for.
 func (c *aCrowd) TakeUp() time.Duration {
-	runtime.Gosched()
+	out, in, err := os.Pipe()
+	if err != nil {
+		panic(err)
+	}
+	defer out.Close()
+	defer in.Close()
+	(&rounds{pipeIn: in, pipeOut: out}).passByte()
 	return 0
 }
 
