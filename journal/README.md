@@ -56,6 +56,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [express-lane](express-lane.md): a hit at about nginx's rate. **Replaced** by front-door.
 - [http-door](http-door.md): the HTTP frontend's costs and traps. **Replaced** for plain reads by express-lane.
 - [cpu](cpu.md): why a read costs more than nginx's, and what was saved
+- [one-thread](one-thread.md): threads that follow the load, and why a read still takes four fifths of the CPU
+- [packs](packs.md): demand copies in one file
 - [buffers-and-timers](buffers-and-timers.md): a quarter of the garbage, and far less CPU saved than the profile promised
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [bounded-cookie](bounded-cookie.md): notes that nothing can lower, seals, and no memory at the box
