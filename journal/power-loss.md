@@ -21,7 +21,7 @@ That keeps 48 publishes under way, through all ten boxes: up to 40 KB, and one i
 
 The floor is listed before the restart so that repair can't hide a loss. On each machine, and then on the client:
 
-    find DATA/floor -type f | xargs sha256sum | awk '{print "SITE BOX", $1}' > listing
+    bin/powerloss list SITE BOX DATA > listing      # then sha256sum of floor/, but small copies now wait in a log
     bin/powerloss floor listing... < acks
     bin/powerloss read URL... < acks
 
