@@ -17,3 +17,13 @@ The lock had given three things for nothing:
 - **The summary, roster and buckets were in step with the rows.** They are now one value inside the snapshot. A function that reads a view takes them from there, since the catalogue's own may be later.
 - **No reader could cache a record that a change had just outdated.** To put it and then check would show it to others for a moment. So a reader caches only while no change is under way, and only if its snapshot is the present one. It tries that lock, and never waits for it.
 - **No page was freed under a reader.** A flush now waits for the readers that began before it. Neither changes nor later readers wait with it.
+
+## Measured
+
+An ordinary box serves 1,000 hits a second on one bucket, while another gets a release of 20,000 files. Six real boxes on eight cores, and each figure is one release.
+
+| | before | after |
+| --- | --- | --- |
+| the slowest hit while the release is applied, ms | 473, 416, 362; 430, 415, 403 | 10, 13, 49; 47, 53, 9 |
+
+The last three runs of each, and the first three of the new build, also had a hit of 100 to 184 ms in their second second, before the release. An earlier build had 26 to 53 there. That was not traced.

@@ -72,7 +72,7 @@ What went wrong on the way:
   They are now read from the log meanwhile.
 - A link to itself in a file's place failed its restoring for ever, and so kept its segment's files from repair. The fault check found that. A file that fails on a disk that works is now given up.
 
-`lab/powerloss` has a test that cuts the power of six real boxes under load, each on an ext4 of its own. Each cut took the plain files of 30 to 93 acknowledged versions below their floor, and each start put them all back.
+`lab/powerloss` has a test that cuts the power of six real boxes under load, each on an ext4 of its own. A cut took the plain files of up to 95 acknowledged versions below their floor, and each start put them all back, in seven runs of three cuts.
 It fails if the log's sync is left out. The simulation has that omission planted, and two others.
 
 ## Expiries
@@ -89,8 +89,33 @@ No entry does anything new. The whole tick would be smoother, but a tick may fin
 
 A body of two to eight chunks went as chunks, and its seal a round trip later. It now goes as one message. At first that was so on any link, and behind 4 Mbit/s up to 9 of 20 uploads
 then took too long. So it is done only while the link keeps up.
+A publish of 100 KB took 3.7 round trips at the leader and 4.5 elsewhere, and now 3.0 and 3.5.
+
+The quicker publishes showed another fault. A publisher added a batch of records to its estimate of a disk whose receipt had counted them already, and so sent copies to a metered box.
 
 ## A false outage
 
 The leader refused 22 of 180 writes of one name, with no other writer. A box that proposes takes 3.5 s with no answer from the leader for a cut. But it asked only after 100 ms of silence, and a busy ledger has none.
 So every busy publisher found an outage every 3.5 s. It now asks each second in any case.
+
+## The aims, as they stand
+
+| | before | now | aim | the limit |
+| --- | --- | --- | --- | --- |
+| served within 300 ms, at 1,000 expiring publishes a second | 94.5% | 99.6% | 99% | met, in one run on tmpfs |
+| syncs to the 201 | 5 | 3 | 3 | It is 4 over 128 KiB. It is one more if no holder is trusted, since the kept copy's name needs its version. |
+| syncs to a reader | 9 to 10 | **4** | 3 | The fourth is the demand copy. To overlap it, the cache would have to keep bytes under a version that may yet be refused. Depth adds none by design, but only one level was measured. |
+| round trips, for 100 KB | 3.7, 4.5 | 3.0, **3.5** | 3 | The half is the proposal's way to the leader. To send that with the bytes would commit records that have no floor. Over 512 KiB is unchanged. |
+| the most a second, ten boxes on one disk | 1,231 to 1,518 | 1,674 to 3,027 | 3,000 | met in one run of three |
+| writes of one name a second, at a far box | 9 | **10** | 200 | A chain gave [334](write-fence.md), and lets a write replace a version that was committed after its client left. That promise stays, and costs a round trip a version. |
+| a box that reads none of 500 a second | 6 to 7%; 23 to 25 GB a day | 5.2%; **9.4 GB** | 5%; 6 GB | One run, with placement's new prices, and 100 hits a second. Its log is 3.3 GB, and its demand copies 2.8. Rows, and a log for each bucket, were not measured. |
+| written at a trusted box, for 500 bytes | 7.0 KB | **7.0 to 10.4** | 3 | Its share of the plain files is a block each, or 2.2 KB, and the log's last block is written again at each sync. Gathering for 10 ms saved 1 to 14%, and was not kept. |
+| 150,000 entries missed | 8 to 13 s | **9.3 s**; 186 reads refused | 3 s; none | See below. |
+| a publish's p99 beside readers | 2 to 3 s | not measured here | 0.6 s | A clip of 2 to 4 MB waits for the opening, [the chain's](publish-chain.md) five round trips, the seal and the commit. |
+
+A box that is far behind spends about 50 µs on an entry, with no large part. A snapshot was reasoned about, and not built. Checkpoints are 100,000 entries apart, so half of that would still be replayed.
+And 100,000 names take 19 MB as pages, against 3 MB of log, so after a heal every late site would ask for six times the bytes.
+
+The intake still charges a small upload 256 KB. One box took 1,274 a second on 1.5 of its two cores, and grew by about that much for each open upload, so the charge was left.
+
+`TestSoakAtFiveHundredPublishesASecond` broke no promise on two seeds, with 12,747 and 21,461 of its publishes acknowledged. It offers 500 a second, but skips its turns while every running box has 400 waiting, so under faults about 300 a second were sent.
