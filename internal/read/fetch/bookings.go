@@ -9,11 +9,6 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// wirePerNotice is the least of the uplink's time that is worth telling one site-mate of. A notice
-// costs two quiet boxes a tenth of that in CPU. So a site of any size sends at most about 500 such
-// notices a second, when its uplink is full.
-const wirePerNotice = 2 * time.Millisecond
-
 // tellMates sends a notice to the site's other boxes. It dials none.
 func (f *Fetcher) tellMates(notice peer.Message) {
 	for _, mate := range f.Catalog.Roster().In(f.self.Site) {
@@ -26,10 +21,6 @@ func (f *Fetcher) tellMates(notice peer.Message) {
 // book tells the site-mates of a Booking. It is all in the tag: two times of four bytes, in
 // microseconds.
 func (f *Fetcher) book(b machine.Booking) {
-	boxes := len(f.Catalog.Roster().In(f.self.Site))
-	if b.Wire < wirePerNotice*time.Duration(boxes) {
-		return
-	}
 	notice := peer.Message{Kind: peer.KindBooking, Class: peer.Urgent}
 	binary.BigEndian.PutUint32(notice.Tag[:], uint32(b.RTT.Microseconds()))
 	binary.BigEndian.PutUint32(notice.Tag[4:], uint32(b.Wire.Microseconds()))

@@ -55,10 +55,10 @@ const (
 )
 
 // patience is how long a request of this priority may be overtaken by more urgent ones. It is
-// bounded, so none starves. What is wanted soon takes its turn with the rest of reads, so that a
-// range is finished before the next is begun.
+// bounded, so none starves. What is wanted soon gives way to the rest of reads for about half
+// the time that a player leaves between two ranges.
 func (p Priority) patience() time.Duration {
-	return [...]time.Duration{0, 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
+	return [...]time.Duration{0, 100 * time.Millisecond, 400 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
 
 // turnOf gives a job its place among those that wait for the uplink.
@@ -385,7 +385,7 @@ func (c *chooser) overdue(j *job, i int) {
 		c.out.Probes = append(c.out.Probes, a.Box)
 	}
 	isLatest := !slices.ContainsFunc(j.attempts[i+1:], func(later attempt) bool { return later.open })
-	if j.priority <= Rest && j.isAwaited(c.now) && j.early == nil && isLatest {
+	if j.priority <= Soon && j.isAwaited(c.now) && j.early == nil && isLatest {
 		c.hedge(j, a)
 	}
 }

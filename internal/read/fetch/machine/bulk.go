@@ -21,6 +21,14 @@ const (
 	longestBooking = 250 * time.Millisecond
 	// A second source is allowed coldTrips, since its connection may have yet to open up, and the reader waits for the last chunk.
 	coldTrips = 2
+	// wirePerNotice is the least of the uplink's time that is worth telling one site-mate of. A notice
+	// costs two quiet boxes a tenth of that in CPU. So a site of any size sends at most about 500 such
+	// notices a second, when its uplink is full.
+	wirePerNotice = 2 * time.Millisecond
+	// usualTurn is how much of the link's time a box books at once, if it has that much to ask for.
+	usualTurn = 20 * time.Millisecond
+	// sharingMemory is how long a site-mate's Booking shows that it has bulk to fetch.
+	sharingMemory = 100 * time.Millisecond
 	// maxPassedOver bounds the versions that one event looks beyond, for a job whose source has room.
 	maxPassedOver = 8
 )
@@ -33,6 +41,10 @@ type Booking struct{ RTT, Wire time.Duration }
 type siteBudget struct {
 	booked      timetable
 	startsUntil time.Duration
+	// turnLeft is what the box has booked and not yet asked for, until turnLapses.
+	turnLeft, turnLapses time.Duration
+	// Site-mates are taken to want the link too until sharedUntil. Otherwise they are told of no turn before nextReminder.
+	sharedUntil, nextReminder time.Duration
 	// paidAt is when the box's share of the link will have paid for its prefetches, by priority.
 	paidAt [Background + 1]time.Duration
 	// blocked has the held job that last found no room, by priority.
@@ -46,11 +58,16 @@ type choice struct {
 	at   time.Duration
 }
 
-// Booked takes a Booking, of this box's or a site-mate's.
+// Booked takes a site-mate's Booking.
 func (m *Machine) Booked(b Booking, now time.Duration) {
+	m.site.sharedUntil = now + sharingMemory
+	m.site.enter(b, now)
+}
+
+func (s *siteBudget) enter(b Booking, now time.Duration) {
 	at := now + min(b.RTT, longestBooking)
-	if room := longestBooking - m.site.booked.queue(at, 0); room > 0 {
-		m.site.booked.book(at, min(b.Wire, room), now)
+	if room := longestBooking - s.booked.queue(at, 0); room > 0 {
+		s.booked.book(at, min(b.Wire, room), now)
 	}
 }
 
@@ -62,19 +79,39 @@ func (j *job) isGuess() bool {
 // book counts a request to another site, and has the site-mates told if it is bulk.
 func (c *chooser) book(j *job, from Source) {
 	// The box's own is a little short, so that one that is alone finds out if the link is faster.
-	c.Booked(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
+	c.site.enter(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
 	wire := seconds(float64(j.bytes()) / c.uplink.speed)
 	if j.priority.isPrefetch() {
 		c.chargePrefetch(j, wire)
 	}
-	if j.priority == Start || j.isGuess() {
+	if j.priority != Start && !j.isGuess() {
+		c.takeTurn(from, wire)
+	}
+}
+
+// takeTurn spends so much of the link's time, of what the site-mates have been told of. If too little is left it tells them
+// of a new turn, with as much of the bulk that is held as fits. So one notice covers several requests.
+func (c *chooser) takeTurn(from Source, wire time.Duration) {
+	if c.site.turnLeft >= wire && c.now < c.site.turnLapses {
+		c.site.turnLeft -= wire
 		return
 	}
-	last := len(c.out.Bookings) - 1
-	if last >= 0 && c.out.Bookings[last].RTT == from.RTT {
-		c.out.Bookings[last].Wire += wire
-	} else {
-		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: wire})
+	least := wirePerNotice * time.Duration(c.view.BoxesInSite())
+	turn := wire
+	for _, j := range c.held {
+		if turn >= max(least, usualTurn) {
+			break
+		}
+		if !j.isGuess() {
+			turn += seconds(float64(j.bytes()) / c.uplink.speed)
+		}
+	}
+	c.site.turnLeft = turn - wire
+	c.site.turnLapses = c.now + longestBooking
+	// A box that has the link to itself says so only now and then. A site-mate that joins it says so at once.
+	if turn >= least && (c.now < c.site.sharedUntil || c.now >= c.site.nextReminder) {
+		c.site.nextReminder = c.now + sharingMemory
+		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: turn})
 	}
 }
 

@@ -137,3 +137,11 @@ func TestASiteMateThatBooksTheWholeLinkDelaysNoStartAndBulkOnlyUntilItsTurn(t *t
 	s.want("ann", Rest, 1).then()
 	s.after(Rest.patience()).then("ask near for 1")
 }
+
+func TestAReadersRestGoesBeforeWhatIsWantedSoonAndHurriesAnyOfItThatItNeeds(t *testing.T) {
+	s := play(t, near)
+	s.Booked(Booking{Wire: time.Hour}, s.now)
+	s.want(guesser, Soon, 10, 11).then()
+	s.want("ann", Rest, 11).then()
+	s.after(Rest.patience()).then("ask near for 11")
+}

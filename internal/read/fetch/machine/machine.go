@@ -24,8 +24,8 @@ type Priority uint8
 
 const (
 	Start      Priority = iota // a reader is waiting to begin, so it is never held back
-	Soon                       // a start that is about to be read
 	Rest                       // the rest of a read
+	Soon                       // a start that is about to be read
 	Deep                       // far into a long read, which gives way to short ones
 	Background                 // nobody is waiting
 )

@@ -144,7 +144,7 @@ func (b *townBox) flush() {
 	t.messages.asks += len(asked)
 	for _, booking := range e.Bookings {
 		for _, mate := range b.site.boxes {
-			if mate != b && booking.Wire >= 2*ms*time.Duration(len(b.site.boxes)) {
+			if mate != b {
 				t.messages.bookings++
 				t.after(ms, func() { mate.Booked(booking, t.now) })
 			}
@@ -355,5 +355,27 @@ func TestAVersionWhoseSourceIsBusyHoldsUpNoOther(t *testing.T) {
 	reader.fetch(2e6, Start, []*townBox{thin}, func(time.Duration) {})
 	if behind := reader.took(2e6, Start, thick); behind > 2*alone {
 		t.Errorf("it took %v alone, and %v beside a read from a thin source", alone, behind)
+	}
+}
+
+func TestSixSiteMatesDownloadsTakeTurnsAndKeepTheQueueShort(t *testing.T) {
+	town := newTown(1)
+	site := town.addSite(6, 200*mbit, 0)
+	source := town.addSite(1, 1000*mbit, 35*ms).boxes[0]
+	for _, box := range site.boxes {
+		box.took(4e6, Start, source)
+	}
+	town.messages.bookings = 0
+	var queues []time.Duration
+	for i, box := range site.boxes {
+		town.after(time.Duration(20*i)*ms, func() { box.fetch(1e6, Rest, []*townBox{source}, func(time.Duration) {}) })
+	}
+	for at := range time.Duration(200) {
+		town.after((40+at)*ms, func() { queues = append(queues, site.in-town.now) })
+	}
+	town.run()
+	slices.Sort(queues)
+	if queue := queues[len(queues)/2]; queue > 3*ownQueue || town.messages.bookings > 6*5*3 {
+		t.Errorf("the median queue was %v, for %d notices", queue, town.messages.bookings)
 	}
 }
