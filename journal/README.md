@@ -59,6 +59,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [one-thread](one-thread.md): threads that follow the load, and why a read still takes four fifths of the CPU
 - [packs](packs.md): demand copies in one file
 - [buffers-and-timers](buffers-and-timers.md): a quarter of the garbage, and far less CPU saved than the profile promised
+- [cheaper-misses](cheaper-misses.md): where the slowest reads' time goes; three ways to shorten the distance, and why none was kept
 - [pacing](pacing.md): keeping bulk out of the way; hedges that fed on themselves
 - [bounded-cookie](bounded-cookie.md): notes that nothing can lower, seals, and no memory at the box
 - [never-backwards](never-backwards.md): the cookie and the `ETag` that keep a client from an older version. **Replaced** in part by bounded-cookie.
