@@ -100,17 +100,19 @@ On `fair` and `match` the last byte's p99 was already 0.7 to 1.3 of nginx's, so 
 ### Site-mates take turns
 
 A notice had to be worth 2 ms of the link for each box, and a box asked for 6 ms at a time. So in a site of four or more, bulk was hardly ever booked. A box now books 20 ms ahead.
-What is wanted soon gives way to reads for 400 ms, where it was their equal. Starts and guesses are no longer booked: each box keeps its guesses to its own part of half the link.
+What is wanted soon gives way to reads, where it was their equal. Starts and guesses are no longer booked: each box keeps its guesses to its own part of half the link.
 
 | a simulated site of six, with its 200 Mbit/s half used | a far start: p90, p99 | last byte: p50, p99 | notices a second, each box |
 | --- | --- | --- | --- |
 | at first | 65, 101 | 120, 647 | 17 |
 | bulk alone is booked, request by request | 67, 107 | 108, 478 | 0.4 |
-| and what is wanted soon gives way | 66, 103 | 106, 454 | 0.2 |
+| and what is wanted soon gives way for 400 ms | 66, 103 | 106, 454 | 0.2 |
 | and every request is told | 56, 74 | 114, 369 | 153 |
-| **turns** | 58, 78 | 125, 347 | 24 |
+| turns | 58, 78 | 125, 347 | 24 |
+| **turns, with 150 ms, and half of the link for the whole site** | 62, 93 | 125, 553 | 22 |
 
-TURNS
+The 400 ms did not carry over. In one real pair on `weekday`, small misses queued less (9 ms at p90, for 13) and the last byte's p99 fell from 386 to 333, but the p99 wait rose from 36 to 41.
+Next ranges probably came late. So it is 150.
 
 ### Fewer questions
 

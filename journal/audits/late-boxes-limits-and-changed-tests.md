@@ -35,7 +35,7 @@ The rest are as strict as before, or stricter.
 | A box passes on no unapplied entries | Narrowed to revocations, which were its stated reason. |
 | A rider passes a burst; a first fill; a robbed machine; the collector's slack | They followed their mechanisms. The first has three successors, and the limit on waste is the same number. |
 | The cache's reserved bytes | They equalled the disk's. They now equal what is held, and bound the disk's. |
-| Prefetches leave half of the link | **Loosened.** It had four boxes, and now has one, but for guesses. The earlier test is restored, and [fails](../bugs/site-mates-prefetches-fill-the-link.md). |
+| Prefetches leave half of the link | **Loosened.** It had four boxes, and now has one, but for guesses. The earlier test is restored, and [failed until that was mended](../bugs/site-mates-prefetches-fill-the-link.md). |
 | Small objects that nobody reads | It was expected to fail at a quarter, and passes at two thirds for guesses, though the worst of 120 runs had 27 of 95. So it is mended against a lower bar. |
 | A read behind a site-mate's requests | It gained 10 ms, and checks the same order. |
 | The store's folder syncs | They use large copies, and the log of small ones has tests of its own. |

@@ -38,7 +38,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
-| [site-mates-prefetches-fill-the-link](site-mates-prefetches-fill-the-link.md) | what several boxes want soon leaves no room for starts | `TestKnownIssueSiteMatesPrefetchesTogetherLeaveHalfOfTheLinkWhileStartsAreLikely` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
@@ -69,6 +68,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [site-mates-prefetches-fill-the-link](site-mates-prefetches-fill-the-link.md) | what several boxes want soon leaves no room for starts |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetched ahead nearly every small object, though nobody there read it |
 | [abandoned-s3-copy-takes-a-later-source](abandoned-s3-copy-takes-a-later-source.md) | a copy that its client had left published a later, private version |
 | [abandoned-write-follows-a-lingering-one](abandoned-write-follows-a-lingering-one.md) | an abandoned put passed a confirmed one, behind an earlier put whose client left later |

@@ -19,18 +19,22 @@ func (f *Fetcher) tellMates(notice peer.Message) {
 }
 
 // book tells the site-mates of a Booking. It is all in the tag: two times of four bytes, in
-// microseconds.
+// microseconds, and a flag.
 func (f *Fetcher) book(b machine.Booking) {
 	notice := peer.Message{Kind: peer.KindBooking, Class: peer.Urgent}
 	binary.BigEndian.PutUint32(notice.Tag[:], uint32(b.RTT.Microseconds()))
 	binary.BigEndian.PutUint32(notice.Tag[4:], uint32(b.Wire.Microseconds()))
+	if b.IsSoon {
+		notice.Tag[8] = 1
+	}
 	f.tellMates(notice)
 }
 
 func (f *Fetcher) booked(from roster.Member, m peer.Message) {
 	b := machine.Booking{
-		RTT:  time.Duration(binary.BigEndian.Uint32(m.Tag[:])) * time.Microsecond,
-		Wire: time.Duration(binary.BigEndian.Uint32(m.Tag[4:])) * time.Microsecond,
+		RTT:    time.Duration(binary.BigEndian.Uint32(m.Tag[:])) * time.Microsecond,
+		Wire:   time.Duration(binary.BigEndian.Uint32(m.Tag[4:])) * time.Microsecond,
+		IsSoon: m.Tag[8] != 0,
 	}
 	if from.Site == f.self.Site {
 		f.mu.Lock() // it makes no room, so it needs no step

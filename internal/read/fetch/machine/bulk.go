@@ -35,7 +35,11 @@ const (
 
 // A Booking tells site-mates that answers will begin to come after a round trip, and hold the
 // uplink for so long.
-type Booking struct{ RTT, Wire time.Duration }
+type Booking struct {
+	RTT, Wire time.Duration
+	// IsSoon is set if they are only wanted soon, and so count toward the site's prefetchShare.
+	IsSoon bool
+}
 
 // A siteBudget is what the whole site has asked of the uplink.
 type siteBudget struct {
@@ -62,6 +66,9 @@ type choice struct {
 func (m *Machine) Booked(b Booking, now time.Duration) {
 	m.site.sharedUntil = now + sharingMemory
 	m.site.enter(b, now)
+	if b.IsSoon {
+		m.site.charge(Soon, min(b.Wire, longestBooking), now)
+	}
 }
 
 func (s *siteBudget) enter(b Booking, now time.Duration) {
@@ -81,17 +88,21 @@ func (c *chooser) book(j *job, from Source) {
 	// The box's own is a little short, so that one that is alone finds out if the link is faster.
 	c.site.enter(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
 	wire := seconds(float64(j.bytes()) / c.uplink.speed)
-	if j.priority.isPrefetch() {
-		c.chargePrefetch(j, wire)
+	if j.isGuess() {
+		c.site.charge(j.priority, wire*time.Duration(c.view.BoxesInSite()), c.now)
+		return
 	}
-	if j.priority != Start && !j.isGuess() {
-		c.takeTurn(from, wire)
+	if j.priority.isPrefetch() {
+		c.site.charge(j.priority, wire, c.now)
+	}
+	if j.priority != Start {
+		c.takeTurn(from, wire, j.priority == Soon)
 	}
 }
 
 // takeTurn spends so much of the link's time, of what the site-mates have been told of. If too little is left it tells them
 // of a new turn, with as much of the bulk that is held as fits. So one notice covers several requests.
-func (c *chooser) takeTurn(from Source, wire time.Duration) {
+func (c *chooser) takeTurn(from Source, wire time.Duration, isSoon bool) {
 	if c.site.turnLeft >= wire && c.now < c.site.turnLapses {
 		c.site.turnLeft -= wire
 		return
@@ -111,21 +122,17 @@ func (c *chooser) takeTurn(from Source, wire time.Duration) {
 	// A box that has the link to itself says so only now and then. A site-mate that joins it says so at once.
 	if turn >= least && (c.now < c.site.sharedUntil || c.now >= c.site.nextReminder) {
 		c.site.nextReminder = c.now + sharingMemory
-		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: turn})
+		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: turn, IsSoon: isSoon})
 	}
 }
 
-// chargePrefetch puts off the next prefetch of a job's priority, by so much of the link's time over the box's share of it.
-func (c *chooser) chargePrefetch(j *job, wire time.Duration) {
+// charge puts off the next prefetch of a priority, by so much of the link's time over the share that prefetches may take.
+func (s *siteBudget) charge(p Priority, wire, now time.Duration) {
 	share := probeGain
-	if c.now < c.site.startsUntil {
+	if now < s.startsUntil {
 		share = prefetchShare
 	}
-	if j.isGuess() {
-		share /= float64(c.view.BoxesInSite())
-	}
-	paidAt := &c.site.paidAt[j.priority]
-	*paidAt = min(max(*paidAt, c.now)+seconds(wire.Seconds()/share), c.now+j.priority.patience())
+	s.paidAt[p] = min(max(s.paidAt[p], now)+seconds(wire.Seconds()/share), now+p.patience())
 }
 
 func (p Priority) isPrefetch() bool { return p == Soon || p == Background }

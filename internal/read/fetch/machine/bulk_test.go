@@ -76,6 +76,15 @@ func TestSiteMatesDownloadsTogetherFillTheLinkAndNotItsQueue(t *testing.T) {
 	}
 }
 
+func TestSiteMatesPrefetchesTogetherLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
+	if used, queue := sharePipe(t, far, 2, "ann", Soon, 0); used > 0.6 || queue > 0 {
+		t.Errorf("just after starts they used %.0f%% of the link, and the median queue was %v", 100*used, queue)
+	}
+	if used, _ := sharePipe(t, far, 2, "ann", Soon, time.Minute/2); used < 0.75 {
+		t.Errorf("long after any start they used %.0f%% of the link", 100*used)
+	}
+}
+
 func TestGuessesLeaveHalfOfTheLinkOnlyWhileStartsAreLikely(t *testing.T) {
 	// They begin in step, so at worst one finds a chunk of each of the other three ahead of it.
 	worst := seconds(3 * object.ChunkBytes / (80 * mbit))
