@@ -100,7 +100,7 @@ On `fair` and `match` the last byte's p99 was already 0.7 to 1.3 of nginx's, so 
 ### Site-mates take turns
 
 A notice had to be worth 2 ms of the link for each box, and a box asked for 6 ms at a time. So in a site of four or more, bulk was hardly ever booked. A box now books 20 ms ahead.
-What is wanted soon gives way to reads, where it was their equal. Starts and guesses are no longer booked: each box keeps its guesses to its own part of half the link.
+Starts and guesses are no longer booked: each box keeps its guesses to its own part of half the link.
 
 | a simulated site of six, with its 200 Mbit/s half used | a far start: p90, p99 | last byte: p50, p99 | notices a second, each box |
 | --- | --- | --- | --- |
@@ -109,10 +109,17 @@ What is wanted soon gives way to reads, where it was their equal. Starts and gue
 | and what is wanted soon gives way for 400 ms | 66, 103 | 106, 454 | 0.2 |
 | and every request is told | 56, 74 | 114, 369 | 153 |
 | turns | 58, 78 | 125, 347 | 24 |
-| **turns, with 150 ms, and half of the link for the whole site** | 62, 93 | 125, 553 | 22 |
+| **turns, with no giving way, and half of the link for the whole site** | 63, 97 | 127, 521 | 22 |
 
 The 400 ms did not carry over. In one real pair on `weekday`, small misses queued less (9 ms at p90, for 13) and the last byte's p99 fell from 386 to 333, but the p99 wait rose from 36 to 41.
-Next ranges probably came late. So it is 150.
+Next ranges probably came late. Then 150 ms was tried, in one pair each against bulk booked request by request:
+
+| before, after | `weekday`, two seeds | `match-night` | `transit` | `rides` |
+| --- | --- | --- | --- | --- |
+| p99 wait | 41.6, 42.7; 24.1, 25.0 | 25.1, 29.1 | 31.2, 31.1 | 19.5, 18.9 |
+| a far miss's mean time in queues | 9.8, 9.6; 8.5, 5.9 | 10.4, 9.7 | 3.7, 4.0 | 1.9, 1.8 |
+
+So it went back to the 100 ms that it had, which was not timed again. **Turns have shown no gain at the p99 wait on real processes.** They stay for the queues, and because prefetches would otherwise fill the link.
 
 ### Fewer questions
 

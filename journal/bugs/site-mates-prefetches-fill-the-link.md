@@ -6,6 +6,6 @@
 
 **Cause.** Since `87d83db8`, each box keeps to half of the link by itself. Only guesses divide that among the site's boxes.
 
-**Fix.** A box tells its site-mates of [a whole turn](../cheaper-misses.md#site-mates-take-turns), and whether it is only wanted soon. They count that toward their own half. Each still waits 150 ms at most.
+**Fix.** A box tells its site-mates of [a whole turn](../cheaper-misses.md#site-mates-take-turns), and whether it is only wanted soon. They count that toward their own half. Each still waits 100 ms at most.
 
 **Test.** `TestSiteMatesPrefetchesTogetherLeaveHalfOfTheLinkOnlyWhileStartsAreLikely` is the earlier test.

@@ -55,10 +55,10 @@ const (
 )
 
 // patience is how long a request of this priority may be overtaken by more urgent ones. It is
-// bounded, so none starves. What is wanted soon gives way to the rest of reads only briefly,
+// bounded, so none starves. What is wanted soon waits no longer than the rest of a read,
 // since a range that comes late is a miss.
 func (p Priority) patience() time.Duration {
-	return [...]time.Duration{0, 100 * time.Millisecond, 150 * time.Millisecond, time.Second, 5 * time.Second}[p]
+	return [...]time.Duration{0, 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 5 * time.Second}[p]
 }
 
 // turnOf gives a job its place among those that wait for the uplink.

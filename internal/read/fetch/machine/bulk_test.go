@@ -147,10 +147,11 @@ func TestASiteMateThatBooksTheWholeLinkDelaysNoStartAndBulkOnlyUntilItsTurn(t *t
 	s.after(Rest.patience()).then("ask near for 1")
 }
 
-func TestAReadersRestGoesBeforeWhatIsWantedSoonAndHurriesAnyOfItThatItNeeds(t *testing.T) {
+func TestAReaderHurriesWhatWasOnlyWantedSoon(t *testing.T) {
 	s := play(t, near)
-	s.Booked(Booking{Wire: time.Hour}, s.now)
-	s.want(guesser, Soon, 10, 11).then()
-	s.want("ann", Rest, 11).then()
-	s.after(Rest.patience()).then("ask near for 11")
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(20*ms).send("near", 0, bytesOf(0)).then("give ann 0")
+	s.want(guesser, Soon, 10, 11).then("ask near for 10")
+	s.after(4*ms).send("near", 10, bytesOf(10))
+	s.want("ann", Rest, 11).then("ask near for 11", "give guesser 10")
 }
