@@ -58,3 +58,8 @@ Five versions could not be read back after the run, at boxes on machines that we
 
 **The plan had weighed reads too lightly.** A fit to the 99 machines that were not saturated gave 1.15 cores for a machine, 0.061 for a box, 0.117 more for a trusted one, 0.0032 for each read a second, and nothing for a site.
 So a box costs what 19 reads a second do, where the plan had 88. Five of the eight saturated machines had parts of the busiest stadium. The plan now has these weights.
+
+## The question for a second run
+
+Since then a box sends fewer messages, guesses less, keeps its copies in a pack and runs on one thread when it is quiet. Handshakes, relayed messages and saturated machines showed only among 4,000.
+So: **do the same 4,000 now stay up on every machine, and is an ordinary box within 60 messages, 0.2 handshakes and 3% of a core?** It has the same workload, and as many machines.
