@@ -57,7 +57,7 @@ The likely reason is that the price of a copy already counts on a neighbour's. I
 A series that is ordered already has this. For any other version, a publisher that knows every site's reads of the name or its folder, free of charge, gained 5% of the tail on `weekday`, and between -1 and 0.5% on five others (the second patch).
 New versions are few, and even disks leave little choice.
 
-Choosing the copyset that best covers the map, for every object and with all round trips known, moved the tail by -5 to 4% (the first patch). With no regard for even disks it gained 18% on `evening`, and lost 24% on `transit`.
+Choosing the copyset that best covers the map, for every object and with all round trips known, moved the tail by up to 5% either way (the first patch). With no regard for even disks it gained 18% on `evening`, and lost 24% on `transit`.
 
 ### A start from two copies at once
 
@@ -132,10 +132,13 @@ That change showed that a start's four chunks were hedged 9 ms apart. They now g
 ## What failed
 
 - **Telling each other the uplink's speed,** in each chunk's tag. In the simulated town it changed nothing.
-- **[Opening a connection's window](cheaper-misses-warm.patch) with 150 packets of one byte,** since BBR counts packets. In five pairs of runs the p99 was the same or worse, and the lab's CPU noise may hide a gain of 2 ms. It also deceives the kernel.
+- **[Opening a connection's window](cheaper-misses-warm.patch) with 150 packets of one byte,** since BBR counts packets. In five pairs of runs the p99 was from 4% better to 18% worse, and noise may hide a gain of 2 ms. It also deceives the kernel.
 - **Giving a farther holder its share at once.** A cold connection then held the last byte for 200 to 300 ms.
 - **Keeping for good the best speed that any answer implied.** A round trip that was overestimated at start-up left a link of 100 Mbit/s at 350.
 - **Blaming publishes for late requests.** Most of those in the first traces were the lab's own probes, which wait for the ledger.
+
+Not explained: on four cores that were too few, with the lab's links 70 to 185 ms late, 48 boxes had a p99 of 7.4 s with an early form of these changes, and two reads timed out. Without them it was 0.8 s.
+With cores enough, and on stream links, the two were level. One of three fault tests also failed once at a load average over 200. Its name was not kept, and all three passed twice afterwards, or once for the cut.
 
 ## What sets the p99 among 4,000 boxes
 
