@@ -59,6 +59,7 @@ func Assemble(cfg Config, add AddPart) (*Copies, error) {
 	if err != nil {
 		return nil, err
 	}
+	floor.LogOnlyIf(cfg.Ledger.HasShutOutOlderBuilds)
 	var shelf *keep.Shelf
 	if cfg.Net.Self().Trusted {
 		shelf = keep.OpenShelf(cfg.Disk, cfg.Budget)

@@ -26,6 +26,8 @@ const (
 	// maxCopyLogBytes bounds the log, and the memory of the copies that wait for it. While it is
 	// full or failing, each copy is synced by itself.
 	maxCopyLogBytes = 16 << 20
+	// maxSegmentBytes is how much of a segment is read. It leaves room for large sidecars.
+	maxSegmentBytes = 4 * maxCopyLogBytes
 	// loggedOverheadBytes is about what a copy takes in the log beside its bytes.
 	loggedOverheadBytes = 512
 	// SettleAfter is how long a copy stays in the log, unless the log is half full sooner.
@@ -58,9 +60,11 @@ type copyLog struct {
 	faults *faults
 	// syncSidecars makes the sidecars of all the logged copies durable.
 	syncSidecars func() error
-	writers      *group[*Move]
-	settlers     *group[struct{}]
-	// unrestored has the bytes of each floor copy that the start could not put back, by its path.
+	// isAllowed is as LogOnlyIf has set it.
+	isAllowed func() bool
+	writers   *group[*Move]
+	settlers  *group[struct{}]
+	// unrestored has the bytes of each copy that the start could not put back, by its path.
 	// Reads are answered from there until a settling can.
 	unrestored sync.Map
 
@@ -76,18 +80,26 @@ type copyLog struct {
 	timer *time.Timer
 }
 
-var errLogClosed = errors.New("the log of small copies takes none just now")
+var (
+	errLogClosed  = errors.New("the log of small copies takes none just now")
+	errLogCorrupt = errors.New("the log of small copies is corrupt")
+)
 
 func newCopyLog(disk *Watchdog, faults *faults, syncSidecars func() error) *copyLog {
 	return &copyLog{
 		disk:         disk,
 		faults:       faults,
 		syncSidecars: syncSidecars,
+		isAllowed:    func() bool { return true },
 		writers:      newGroup[*Move](),
 		settlers:     newGroup[struct{}](),
 		holds:        map[string]int{},
 	}
 }
+
+// LogOnlyIf has each copy synced by itself unless isAllowed, as while a build that can't read the
+// log may yet run on this disk. It must come before the first copy is staged.
+func (f *Floor) LogOnlyIf(isAllowed func() bool) { f.copyLog.isAllowed = isAllowed }
 
 // reserve reports whether the log has room for a copy, and if so takes that.
 func (l *copyLog) reserve(m *Move) bool {

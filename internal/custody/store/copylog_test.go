@@ -311,3 +311,111 @@ func TestAFrameThatAPublisherPlantsInAnObjectIsNeverReplayed(t *testing.T) {
 		}
 	})
 }
+
+// A forgetfulDisk is like Linux: a sync that fails gives up the writes, and the next one succeeds without them.
+type forgetfulDisk struct {
+	store.Disk
+	// failure is given by every sync outside the log.
+	failure error
+	givenUp sync.Map
+}
+
+type forgetfulFile struct {
+	store.File
+	disk *forgetfulDisk
+	path string
+}
+
+func (d *forgetfulDisk) Open(path string) (store.File, error) {
+	file, err := d.Disk.Open(path)
+	return forgetfulFile{File: file, disk: d, path: path}, err
+}
+
+func (d *forgetfulDisk) Edit(path string) (store.File, error) { return d.Open(path) }
+
+func (d *forgetfulDisk) SyncDir(dir string) error {
+	if d.failure != nil && dir != store.CopyLogDir {
+		return d.failure
+	}
+	return d.Disk.SyncDir(dir)
+}
+
+func (f forgetfulFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.disk.givenUp.Delete(f.path)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f forgetfulFile) Sync() error {
+	if f.disk.failure != nil {
+		f.disk.givenUp.Store(f.path, true)
+	}
+	if _, isGivenUp := f.disk.givenUp.Load(f.path); isGivenUp {
+		return f.disk.failure
+	}
+	return f.File.Sync()
+}
+
+func TestACopyWhoseSyncFailedIsWrittenAgainBeforeTheLogLetsItGo(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := storetest.New(1 << 30)
+			forgetful := &forgetfulDisk{Disk: disk.Mount()}
+			floor := open(t, forgetful, 1<<30)
+			rec, _ := mustSave(t, floor, 1, 1000)
+			forgetful.failure = failure
+			if floor.Settle() == nil {
+				t.Fatal("the log was settled")
+			}
+			forgetful.failure = nil
+			must(t, floor.Settle())
+			disk.LosePower(false)
+			if err := open(t, disk.Mount(), 1<<30).Verify(rec); err != nil {
+				t.Errorf("after syncs gave %v, the copy gives %v", failure, err)
+			}
+		})
+	}
+}
+
+func TestACopyWhoseSyncFailedAndWhoseLogHasRottedIsCondemned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.New(1 << 30)
+		forgetful := &forgetfulDisk{Disk: disk.Mount()}
+		floor := open(t, forgetful, 1<<30)
+		rec, _ := mustSave(t, floor, 1, 1000)
+		disk.Rot(store.CopyLogDir, 100)
+		forgetful.failure = syscall.EIO
+		_ = floor.Settle() // it fails
+		forgetful.failure = nil
+		must(t, floor.Settle())
+		if floor.Has(rec) || loggedBytes(disk) > 0 {
+			t.Errorf("the copy counts: %v; the log has %d bytes", floor.Has(rec), loggedBytes(disk))
+		}
+	})
+}
+
+func TestATornKeptCopyThatAStartCouldNotRestoreIsRestoredOnceTheDiskTakesWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const staged, kept = "kept/incoming", "kept/copy"
+		disk := storetest.New(1 << 30)
+		watched := store.Watch(disk.Mount())
+		open(t, watched, 1<<30)
+		_, content := version(1, 1000)
+		file, err := watched.Create(staged)
+		must(t, err)
+		_, err = file.WriteAt(content, 0)
+		must(t, err)
+		move, err := store.BeginMove(watched, store.StagedCopy{File: file, Size: 1000, From: staged, To: kept})
+		must(t, err)
+		must(t, errors.Join(move.Rename(kept), move.Finish()))
+
+		disk.LosePower(true)
+		disk.RefuseChanges(syscall.ENOSPC)
+		floor := open(t, disk.Mount(), 1<<30)
+		disk.RefuseChanges(nil)
+		floor.Tidy()
+		disk.LosePower(false)
+		if found := disk.Files(kept)[kept]; !bytes.Equal(found, content) {
+			t.Errorf("the kept copy has %d bytes", len(found))
+		}
+	})
+}

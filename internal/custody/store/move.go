@@ -31,6 +31,8 @@ type Move struct {
 	arrive   func()
 	// isRenamedUnsynced is set if the file has got its name on the strength of the log.
 	isRenamedUnsynced atomic.Bool
+	// failure is why the settlings so far have not synced the file. It is guarded by the settlers' turn.
+	failure error
 	// folder is set once the file has been renamed.
 	folder string
 }
@@ -53,7 +55,7 @@ func BeginMove(disk Disk, c StagedCopy) (*Move, error) {
 // log reports whether the log has taken the copy, with a sidecar.
 func (m *Move) log(side sidecar) bool {
 	l := m.disk.copyLog.Load()
-	if l == nil || !IsSmall(m.Size) || l.letGo(m.To) != nil {
+	if l == nil || !l.isAllowed() || !IsSmall(m.Size) || l.letGo(m.To) != nil {
 		return false
 	}
 	content := make([]byte, m.Size)

@@ -51,7 +51,7 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 	l.faults.note(err)
 	for _, name := range names {
 		segment := &logSegment{path: CopyLogDir + "/" + name}
-		data, err := readSalvaging(l.disk, segment.path, 4*maxCopyLogBytes)
+		data, err := readSalvaging(l.disk, segment.path, maxSegmentBytes)
 		if err != nil && !isFinal(err) {
 			return nil, err
 		}
@@ -61,8 +61,7 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 			l.holdLocked(segment, m)
 			l.bytes += m.logBytes()
 			sidecars = append(sidecars, c.sidecar)
-			// A kept copy that can't be restored is left to its trusted holder, who fetches what it lacks.
-			if !l.isWhole(c) && l.faults.note(l.restore(c.Path, c.Bytes)) != nil && isFloorPath(c.Path) {
+			if !l.isWhole(c) && l.faults.note(l.restore(c.Path, c.Bytes)) != nil && l.willBeCounted(c.Path) {
 				l.unrestored.Store(c.Path, c.Bytes)
 			}
 		}
@@ -82,6 +81,12 @@ func (f *Floor) restoreSidecars(logged []sidecar) error {
 
 func isFloorPath(name string) bool { return path.Dir(name) == floorDir || path.Dir(name) == encodedDir }
 
+// willBeCounted is false of a kept copy that has no file at all. Its trusted holder fetches what it lacks.
+func (l *copyLog) willBeCounted(name string) bool {
+	_, err := l.disk.Stat(name)
+	return isFloorPath(name) || !errors.Is(err, fs.ErrNotExist)
+}
+
 // admitUnrestored takes in the floor copies that are only in the log, as on a disk that has come back read-only.
 func (f *Floor) admitUnrestored() {
 	for name := range f.copyLog.unrestored.Range {
@@ -89,7 +94,7 @@ func (f *Floor) admitUnrestored() {
 		found := f.disk.sight(name.(string))
 		if c := f.find(label.Upload); c.exists() && c.path() == name { // its file is torn
 			f.recharge(c, c.charged(), f.footprintOf(found))
-		} else if isLabel {
+		} else if isLabel && isFloorPath(name.(string)) {
 			f.admit(label, found, false)
 		}
 	}
@@ -122,6 +127,7 @@ func (l *copyLog) restoreLate(segment *logSegment) error {
 
 // isWhole reports whether a file is what the log says. Damage that no lost write explains counts against the disk.
 func (l *copyLog) isWhole(c loggedCopy) bool {
+	l.disk.uncache(c.Path) // memory may have writes that the last process's sync failed to save
 	found, err := readSalvaging(l.disk, c.Path, int64(len(c.Bytes))+1)
 	if err != nil {
 		l.faults.note(unlessMissing(err))
@@ -135,7 +141,7 @@ func (l *copyLog) isWhole(c loggedCopy) bool {
 
 // restore writes a file in place, which needs no room. It fails only if a later try may do better.
 func (l *copyLog) restore(name string, content []byte) error {
-	err := l.write(name, content)
+	err := writeFile(l.disk.Create, name, content)
 	if errors.Is(err, fs.ErrNotExist) { // no power cut takes a folder, so it was wiped, and stays so
 		return nil
 	}
@@ -143,15 +149,15 @@ func (l *copyLog) restore(name string, content []byte) error {
 		return err
 	}
 	const probe = stagingDir + "/probe"
-	if l.write(probe, nil) != nil || l.disk.Remove(probe) != nil {
+	if writeFile(l.disk.Create, probe, nil) != nil || l.disk.Remove(probe) != nil {
 		return err
 	}
 	l.faults.note(err) // the disk works, so the damage is this file's, and is left to repair
 	return nil
 }
 
-func (l *copyLog) write(name string, content []byte) error {
-	out, err := l.disk.Create(name)
+func writeFile(open func(string) (File, error), name string, content []byte) error {
+	out, err := open(name)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -84,6 +85,7 @@ func (l *copyLog) settleSegment(segment *logSegment) error {
 	if err := l.restoreLate(segment); err != nil {
 		return err
 	}
+	l.rewriteFailed(segment)
 	byFolder := map[string][]*Move{}
 	for _, m := range segment.moves {
 		byFolder[path.Dir(m.To)] = append(byFolder[path.Dir(m.To)], m)
@@ -123,16 +125,32 @@ func (l *copyLog) awaitRenames(segment *logSegment) {
 	segment.renames.Wait()
 }
 
+// rewriteFailed writes again, from the log, each file that an earlier settling failed to sync. A
+// kernel gives up the writes that it has reported as failed, so a second sync alone would succeed without them.
+func (l *copyLog) rewriteFailed(segment *logSegment) {
+	failed := slices.DeleteFunc(slices.Clone(segment.moves), func(m *Move) bool { return m.failure == nil })
+	if len(failed) == 0 {
+		return
+	}
+	data, readErr := readSalvaging(l.disk, segment.path, maxSegmentBytes)
+	logged := maps.Collect(LoggedCopies(data))
+	for _, m := range failed {
+		m.failure = cmp.Or(readErr, errLogCorrupt)
+		if content, isLogged := logged[m.To]; isLogged {
+			m.failure = writeFile(l.disk.Edit, m.To, content)
+		}
+	}
+}
+
 // syncFolder makes some files of one folder durable. A file that fails or is out of sight while its
 // folder is sound is given up, and its owner is told, so that one bad file keeps no other in the log.
 func (l *copyLog) syncFolder(folder string, moves []*Move) error {
-	failures := make([]error, len(moves))
 	if len(moves) <= maxSyncedSingly || !l.disk.syncFileSystem(folder) {
 		var syncs errgroup.Group
 		syncs.SetLimit(maxFileSyncs / 2) // which leaves some for the log
-		for i, m := range moves {
+		for _, m := range moves {
 			syncs.Go(func() error {
-				failures[i] = l.disk.syncFile(m.To)
+				m.failure = cmp.Or(m.failure, l.disk.syncFile(m.To))
 				return nil
 			})
 		}
@@ -141,15 +159,15 @@ func (l *copyLog) syncFolder(folder string, moves []*Move) error {
 	if err := unlessMissing(l.disk.SyncDir(folder)); err != nil {
 		return err
 	}
-	for i, err := range failures {
-		if err == nil {
+	for _, m := range moves {
+		if m.failure == nil {
 			continue
 		}
-		if !isFinal(err) {
-			return err
+		if !isFinal(m.failure) {
+			return m.failure
 		}
-		l.faults.note(unlessMissing(err))
-		if m := moves[i]; m.OnUnsynced != nil && m.isRenamedUnsynced.Load() {
+		l.faults.note(unlessMissing(m.failure))
+		if m.OnUnsynced != nil && m.isRenamedUnsynced.Load() {
 			m.OnUnsynced()
 		}
 	}

@@ -29,7 +29,7 @@ var bugs = []bug{
 	{
 		name:    "settle-without-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/settle.go", old: "failures[i] = l.disk.syncFile(m.To)", new: "_, _ = i, m"},
+		patch:   patch{file: "$INTERNAL/custody/store/settle.go", old: "m.failure = cmp.Or(m.failure, l.disk.syncFile(m.To))", new: "_ = m"},
 	},
 	{
 		name:    "start-without-replay",
