@@ -38,11 +38,14 @@ func (w *lateWrites) mustRefuse(now, refusedAt time.Time, hasLeft bool) bool {
 // isFloodWrite reports whether a newcomer is a write that must be turned away unread.
 func (r *rounds) isFloodWrite(n pendingConn, first []byte) bool {
 	waited := time.Since(n.accepted)
-	isWrite := bytes.HasPrefix(first, []byte("PUT ")) || bytes.HasPrefix(first, []byte("DELETE "))
-	if !isWrite || waited < staleTime {
+	if !beginsWrite(first) || waited < staleTime {
 		return false
 	}
 	// An encoder closes at once, so only a long wait shows that a client has given up.
 	hasLeft := waited >= r.timeouts.Header/2 && hasHungUp(n.tcp)
 	return r.lateWrites.mustRefuse(time.Now(), r.refusedAt, hasLeft)
+}
+
+func beginsWrite(first []byte) bool {
+	return bytes.HasPrefix(first, []byte("PUT ")) || bytes.HasPrefix(first, []byte("DELETE "))
 }

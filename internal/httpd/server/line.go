@@ -59,8 +59,7 @@ func (l *line) take() (n pendingConn, found bool) {
 		}
 		l.changed.Wait()
 	}
-	if l.isLastsTurnLocked() {
-		last := len(l.waiting) - 1
+	if last := len(l.waiting) - 1; l.isLastsTurnLocked() && !l.waiting[last].isPlainWrite() {
 		n, l.waiting[last] = l.waiting[last], n
 		l.waiting = l.waiting[:last]
 	} else {
@@ -77,6 +76,16 @@ func (l *line) isLastsTurnLocked() bool {
 	l.turns++
 	l.ebb = min(l.ebb+1, ebbTurns)
 	return len(l.waiting) >= longLine && (l.turns%turnsPerPass == 0 || l.ebb > 0 && l.turns%2 == 0)
+}
+
+// isPlainWrite reports whether a newcomer must keep its place. Its client may have sent an earlier write
+// with no wait for the box, as an encoder sends a segment before its playlist. A handshake is such a wait.
+func (n pendingConn) isPlainWrite() bool {
+	if n.tcp == nil {
+		return false
+	}
+	first, _ := peek(n.tcp, make([]byte, len("DELETE ")))
+	return beginsWrite(first)
 }
 
 // length counts all who wait, and those of them who have no slot.
