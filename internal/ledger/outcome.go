@@ -37,6 +37,8 @@ func (p Provenance) place() Place {
 type Fate struct {
 	Outcome UploadOutcome
 	Record  object.Record
+	// MayBeUntold means that it may rest on a snapshot of which the watchers have yet to hear.
+	MayBeUntold bool
 }
 
 // Outcome is Outcomes for one upload that was given a ticket.
@@ -67,6 +69,11 @@ func (e *Evidence) Outcomes(uploads []Provenance) []Fate {
 			if fate.isWithoutRecord() {
 				fates[i] = Fate{}
 			}
+		}
+	}
+	if e.replica.IsBeingReplaced() {
+		for i := range fates {
+			fates[i].MayBeUntold = true
 		}
 	}
 	return fates

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -233,4 +234,31 @@ func (n *network) outlastsAThief(last object.Record) {
 	n.SetFilter(func(from, to roster.Box, _ peer.Message) bool { return from != "s5-0" || to == relay })
 	box := n.loner(relay)
 	n.Logf("beside a thief: caught up in %v", n.seen(5*time.Second, last, []roster.Box{box}))
+}
+
+func TestAnOutcomeFromASnapshotSaysSoUntilTheWatchersHaveHeardOfThat(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		box := n.thirdParties()[0]
+		away := n.at(box)
+		n.Isolate(box)
+		erased := n.hold(leader, "maps/erased")
+		n.release(leader, erased)
+		fate := func() ledger.Fate {
+			return away.Outcomes([]ledger.Provenance{{Upload: erased.upload, Ticket: erased.ticket}})[0]
+		}
+		atReset := make(chan ledger.Fate, 1)
+		away.Watch(func(c ledger.Change) {
+			if c.Reset && len(atReset) == 0 {
+				atReset <- fate()
+			}
+		})
+		n.fill([]roster.Box{leader}, 256, 4000, 5<<10) // more than the log keeps
+		time.Sleep(3 * time.Minute)
+		n.Heal()
+		n.within(time.Minute, "it has the snapshot", func() bool { return len(atReset) > 0 && !fate().MayBeUntold })
+		if first := <-atReset; first.Outcome != ledger.Never || !first.MayBeUntold {
+			n.Errorf("before the watchers had heard, the fate was %+v", first)
+		}
+	})
 }

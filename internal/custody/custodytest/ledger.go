@@ -82,11 +82,12 @@ func (l *Log) Records() []object.Record {
 
 // A view is one box's catalogue. It is a little behind the Log, or far behind after a start.
 type view struct {
-	net      *peertest.Box
-	log      *Log
-	network  *Network
-	watchers []func(ledger.Change)
-	applying sync.Mutex
+	net             *peertest.Box
+	log             *Log
+	network         *Network
+	watchers        []func(ledger.Change)
+	applying        sync.Mutex
+	isBeingReplaced atomic.Bool
 
 	mu sync.Mutex
 	*tables

@@ -57,6 +57,7 @@ func (v *view) Outcomes(uploads []ledger.Provenance) []ledger.Fate {
 		default:
 			fates[i].Outcome = ledger.Never
 		}
+		fates[i].MayBeUntold = v.isBeingReplaced.Load()
 	}
 	return fates
 }

@@ -3,9 +3,11 @@ package custodytest
 import (
 	"context"
 	"slices"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // ForgetWriteOffs has the log list none, as before format 6, or once they have made way for later ones.
@@ -31,4 +33,22 @@ func (v *view) WriteOff(_ context.Context, uploads []object.UploadID) error {
 		v.log.writtenOff.Store(upload, true)
 	}
 	return nil
+}
+
+// TakeSnapshot has a box skip to the end of the log. Its watchers hear of that only after a delay, as on a slow disk.
+func (n *Network) TakeSnapshot(name roster.Box, delay time.Duration) {
+	v := n.Box(name).view
+	v.isBeingReplaced.Store(true)
+	defer v.isBeingReplaced.Store(false)
+	v.log.mu.Lock()
+	v.mu.Lock()
+	for int(v.position) < len(v.log.changes) {
+		v.applyNextLocked(v.log)
+	}
+	v.mu.Unlock()
+	v.log.mu.Unlock()
+	time.Sleep(delay)
+	for _, watch := range v.watchers {
+		watch(ledger.Change{Reset: true, Roster: true})
+	}
 }

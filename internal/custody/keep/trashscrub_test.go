@@ -164,3 +164,19 @@ func TestADrainIsNotToldThatARottenFileHoldsItsGoodOne(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatARuleErasedIsNotTakenForAFailedUploadWhileASnapshotIsBeingInstalled(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		away := trustedHolders[1]
+		n.Blind(away)
+		var rec object.Record
+		for !slices.Contains(n.Holding(rec), away) {
+			rec = publish(t, n, 2000)
+		}
+		n.Log.Erase(rec, true)
+		n.TakeSnapshot(away, soon)
+		if len(n.Box(away).Disk.Files("released/")) == 0 {
+			t.Errorf("it deleted its file, and has %v", n.Box(away).Disk.Paths())
+		}
+	})
+}

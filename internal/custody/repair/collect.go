@@ -62,13 +62,13 @@ func (rp *Repairer) discard(was object.Record, wasSeen bool) error {
 }
 
 // discardUnbound is discard for a file that has no record. Its intent says what it was, if it has one.
-func (rp *Repairer) discardUnbound(label store.Label) error {
+func (rp *Repairer) discardUnbound(label store.Label, fate ledger.Fate) error {
 	intent, _ := rp.cfg.Ledger.ReadIntent(rp.cfg.Floor.Intent(label.Upload))
 	was := intent.Record
 	was.Upload = label.Upload
 	was.Version = label.Version
 	rp.mu.Lock()
-	wasSeen := rp.unbound[label.Upload] == rp.catalogues.Load()
+	wasSeen := !fate.MayBeUntold && rp.unbound[label.Upload] == rp.catalogues.Load()
 	rp.mu.Unlock()
 	return rp.discard(was, wasSeen)
 }
@@ -110,7 +110,7 @@ func (rp *Repairer) dispose(label store.Label, fate ledger.Fate) {
 		rp.forgetOrphan(label.Upload)
 		rp.observeRecord(fate.Record, false)
 	case ledger.Never:
-		_ = rp.discardUnbound(label)
+		_ = rp.discardUnbound(label, fate)
 	case ledger.Orphaned:
 		rp.noteOrphan(label)
 	}
