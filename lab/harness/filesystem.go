@@ -55,6 +55,7 @@ func (f *FileSystem) Take(b *Box) {
 	data := filepath.Join(f.root, "data")
 	t.Helper()
 	Must(t, os.CopyFS(data, os.DirFS(b.DataDir)))
+	Must(t, f.run("sync -f mounted")) // or LosePower would take what the box had synced before
 	Must(t, os.RemoveAll(b.DataDir))
 	Must(t, os.Symlink(data, b.DataDir))
 }
