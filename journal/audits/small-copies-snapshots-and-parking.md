@@ -19,7 +19,8 @@ A start also compares each logged file with the medium, and no longer with the p
 ## Held
 
 - `lab/powerloss`, twice with fresh draws: six cuts of six boxes, which took 26 to 102 versions' plain files each, and six cuts of a reader's box.
-- A power cut of three boxes, and then one log torn, or rotten. Every version was read at every box, `fsck` was clean, and an erased one was on no disk.
+- A power cut of three boxes, and then one log torn or rotten, or all three disks full. Every version was read at every box, `fsck` was clean, and an erased one was on no disk.
+  A box whose file system had gone read-only refused to start, since it could not open its ledger. After a remount it had every copy.
 - 120 parked connections: pipelined writes that were split at 100 different bytes kept their order, and an abandoned write undid no later one.
   A stop finished the write that was under way, and closed the rest.
 - By reading only: the slots of `progress`, passing on, pushes and the catalogue's snapshots. A poll gives and confirms only synced positions.
