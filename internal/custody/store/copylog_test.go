@@ -395,7 +395,8 @@ func TestACopyWhoseSyncFailedAndWhoseLogHasRottedIsCondemned(t *testing.T) {
 
 func TestATornKeptCopyThatAStartCouldNotRestoreIsRestoredOnceTheDiskTakesWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const staged, kept = "kept/incoming", "kept/copy"
+		const staged = "kept/incoming"
+		const kept = "kept/copy"
 		disk := storetest.New(1 << 30)
 		watched := store.Watch(disk.Mount())
 		open(t, watched, 1<<30)
