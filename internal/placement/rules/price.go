@@ -25,14 +25,14 @@ const (
 	leastTrialBytes = 3e6
 	// A p99 falls steeply once hardly more than a hundredth of reads leave their site, and till
 	// then very little. So the trial is scaled by reachableMisses over the share that do, within bounds.
-	reachableMisses = 0.06
+	reachableMisses = 0.12
 	leastTrialScale = 0.3
-	mostTrialScale  = 1.5
+	mostTrialScale  = 2
 	// All rules together may waste a share of what reads have needed, or else openingTrials. The
 	// share is larger while a disk has room, since what has not been read yet still may be.
 	roomyDiskShare = 1.2
 	fullDiskShare  = 0.25
-	openingTrials  = 3
+	openingTrials  = 7
 	// At that limit prices are e to the wallSteepness times their least. They stop rising at
 	// maxOverspending times the limit: nothing is prefetched long before, and they stay finite.
 	wallSteepness   = 2

@@ -50,8 +50,8 @@ func TestLessIsTriedWhereSoManyReadsMissThatNoGuessWouldMoveTheP99(t *testing.T)
 		a.Rules[ForListing].Wasted = 60e6
 		return a.prices(leastPrice)[ForListing]
 	}
-	if few, many := price(20), price(250); many < 10*few {
-		t.Errorf("the price is %g where 2%% of reads miss, and %g where 25%% do", few, many)
+	if few, many := price(20), price(400); many < 10*few {
+		t.Errorf("the price is %g where 2%% of reads miss, and %g where 40%% do", few, many)
 	}
 }
 
