@@ -61,7 +61,9 @@ Ten boxes on one ext4, on 16 cores of a quiet 32-core machine, with 1,000 publis
 | the log, and each file synced by itself | 2,211, 1,404, 1,223 | 8.1, 7.8, 6.8 KB |
 | **the log, and `syncfs`** | 3,027, 2,517, 1,674 | 9.4, 10.4, 9.1 KB |
 
-On a disk that other programs were writing to heavily, one run was worse than before: 1,229 a second against 1,700. Those two runs were minutes apart, so the disk's load differed.
+On a disk that other programs were writing to heavily, one run was worse than before: 1,229 a second against 1,700. I put that down to noise, which was wrong. There `syncfs` could take half a minute,
+a kept copy's rename waited for it under the shelf's lock, and so did every publish that needed one. At 300 a second the slowest took 27 s, against 4 s for the old build beside it, and at 1,000 most were refused.
+So `syncfs` now has one second, and then a minute's rest, and a rename that is late for its segment waits for nothing. The table is from before that.
 
 What went wrong on the way:
 

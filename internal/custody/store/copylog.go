@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -64,6 +65,9 @@ type copyLog struct {
 	isAllowed func() bool
 	writers   *group[*Move]
 	settlers  *group[struct{}]
+	// fileSystemRestEnds is guarded by the settlers' turn. isSyncingFileSystem may outlast that.
+	fileSystemRestEnds  time.Time
+	isSyncingFileSystem atomic.Bool
 	// unrestored has the bytes of each copy that the start could not put back, by its path.
 	// Reads are answered from there until a settling can.
 	unrestored sync.Map
@@ -135,6 +139,9 @@ func (l *copyLog) append(moves []*Move) error {
 		return err
 	}
 	segment.size += int64(len(data))
+	for _, m := range moves {
+		m.isLogged = true
+	}
 	return nil
 }
 

@@ -187,6 +187,32 @@ func TestAStartMakesNoCopyOfAStageThatWasLoggedAndThenGivenUp(t *testing.T) {
 	})
 }
 
+func TestACopyThatIsLateForItsNameWaitsForNoSettlingAndOutlastsAPowerCut(t *testing.T) {
+	for _, isSettlingStuck := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := storetest.New(1 << 20)
+			watched := store.Watch(disk.Mount())
+			open(t, watched, 1<<20)
+			_, content := version(1, 1000)
+			out, err := watched.Create("staging/late")
+			must(t, err)
+			_, err = out.WriteAt(content, 0)
+			must(t, err)
+			move, err := store.BeginMove(watched, store.StagedCopy{File: out, Size: 1000, From: "staging/late", To: "kept/late"})
+			must(t, err)
+			if isSettlingStuck {
+				defer disk.Hang("kept")()
+			}
+			time.Sleep(store.SettleAfter + time.Second)
+			must(t, move.Rename("kept/late"))
+			disk.LosePower(true)
+			if kept, _ := disk.Durable("kept/late"); !bytes.Equal(kept, content) {
+				t.Errorf("the file has %d bytes, or wrong ones", len(kept))
+			}
+		})
+	}
+}
+
 func TestAStartDoesNotUndoAWipeOfTheFloor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()

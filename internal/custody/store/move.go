@@ -24,8 +24,10 @@ type Move struct {
 	// frame is what is about to be appended, and segment is set from just before that.
 	frame   []byte
 	segment *logSegment
-	// isLogged is set while the log has the copy and nothing else need be synced.
+	// isLogged is set, in the writers' turn, once the log has the copy.
 	isLogged bool
+	// synced has a value unless the file is being synced by its handle: nil, or what came of that.
+	synced chan *error
 	// underWay is closed by arrive, once the log has refused the copy or its rename has been tried.
 	underWay chan struct{}
 	arrive   func()
@@ -65,39 +67,57 @@ func (m *Move) log(side sidecar) bool {
 	m.frame = encodeFrame(loggedCopy{sidecar: side, Path: m.To, Bytes: content})
 	m.underWay = make(chan struct{})
 	m.arrive = sync.OnceFunc(func() { close(m.underWay) })
-	m.isLogged = l.writers.join([]*Move{m}, l.append) == nil
-	if !m.isLogged {
+	m.synced = make(chan *error, 1)
+	m.synced <- nil
+	if l.writers.join([]*Move{m}, l.append) != nil {
 		m.arrive()
 	}
 	return m.isLogged
 }
 
 // Rename moves the file, to a path that need not be the one that was foreseen. It may be repeated
-// after an error.
+// after an error. To the foreseen one it waits for no sync, so the caller may hold a lock.
 func (m *Move) Rename(to string) error {
 	m.folder = path.Dir(to)
 	if !m.isLogged {
 		return m.disk.Rename(m.From, to)
 	}
+	if to != m.To {
+		m.arrive()
+		if err := m.syncOnce(); err != nil {
+			return err
+		}
+		return m.disk.Rename(m.From, to)
+	}
 	defer m.arrive()
-	if to == m.To && m.disk.copyLog.Load().beginRename(m.segment) {
-		defer m.segment.renames.Done()
-		err := m.disk.rename(m.From, to)
-		m.isRenamedUnsynced.Store(err == nil)
-		return err
+	if !m.disk.copyLog.Load().beginRename(m.segment) {
+		return m.disk.rename(m.From, to) // the settling syncs the file before it drops the log
 	}
-	m.arrive()
-	if err := m.File.Sync(); err != nil {
-		return err
-	}
-	m.isLogged = false
-	return m.disk.Rename(m.From, to)
+	defer m.segment.renames.Done()
+	err := m.disk.rename(m.From, to)
+	m.isRenamedUnsynced.Store(err == nil)
+	return err
 }
 
-// Finish returns once the file's new name is durable.
+// syncOnce syncs a logged copy by its handle, for its owner and for the settling. A kernel would tell only one of them of a failure.
+func (m *Move) syncOnce() error {
+	result := <-m.synced
+	if result == nil {
+		result = new(m.File.Sync())
+	}
+	m.synced <- result
+	return *result
+}
+
+// Finish returns once the file and its new name are durable.
 func (m *Move) Finish() error {
-	if m.isLogged {
+	if m.isRenamedUnsynced.Load() {
 		return nil
+	}
+	if m.isLogged {
+		if err := m.syncOnce(); err != nil {
+			return err
+		}
 	}
 	return m.disk.SyncDir(m.folder)
 }

@@ -21,6 +21,10 @@ const (
 	maxSyncedSingly = 64
 	// renameWait is how long a settling waits for the copies that have just been logged to get their names.
 	renameWait = 100 * time.Millisecond
+	// A sync of the file system is given up after fileSystemWait, and not tried again for fileSystemRest.
+	// Other programs' writes can make it take half a minute, and removals wait for a settling.
+	fileSystemWait = time.Second
+	fileSystemRest = time.Minute
 	// closeWait is ample for one settling on a disk that is well.
 	closeWait = 2 * time.Second
 )
@@ -82,6 +86,7 @@ func (l *copyLog) endActive() []*logSegment {
 // settleSegment syncs the files of a segment that has ended, and then removes it for good.
 func (l *copyLog) settleSegment(segment *logSegment) error {
 	l.awaitRenames(segment)
+	syncUnrenamed(segment)
 	if err := l.restoreLate(segment); err != nil {
 		return err
 	}
@@ -125,6 +130,18 @@ func (l *copyLog) awaitRenames(segment *logSegment) {
 	segment.renames.Wait()
 }
 
+// syncUnrenamed syncs the copies that are late for their names. Their owners hear of any failure.
+func syncUnrenamed(segment *logSegment) {
+	var syncs errgroup.Group
+	syncs.SetLimit(maxFileSyncs / 2)
+	for _, m := range segment.moves {
+		if m.isLogged && !m.isRenamedUnsynced.Load() {
+			syncs.Go(m.syncOnce)
+		}
+	}
+	_ = syncs.Wait()
+}
+
 // rewriteFailed writes again, from the log, each file that an earlier settling failed to sync. A
 // kernel gives up the writes that it has reported as failed, so a second sync alone would succeed without them.
 func (l *copyLog) rewriteFailed(segment *logSegment) {
@@ -145,7 +162,7 @@ func (l *copyLog) rewriteFailed(segment *logSegment) {
 // syncFolder makes some files of one folder durable. A file that fails or is out of sight while its
 // folder is sound is given up, and its owner is told, so that one bad file keeps no other in the log.
 func (l *copyLog) syncFolder(folder string, moves []*Move) error {
-	if len(moves) <= maxSyncedSingly || !l.disk.syncFileSystem(folder) {
+	if len(moves) <= maxSyncedSingly || !l.syncFileSystem(folder) {
 		var syncs errgroup.Group
 		syncs.SetLimit(maxFileSyncs / 2) // which leaves some for the log
 		for _, m := range moves {
@@ -226,8 +243,22 @@ func (w *Watchdog) syncFile(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// syncFileSystem syncs the whole file system that has a folder, and reports whether it has.
-// It is not timed, since other programs may have left any amount to write.
-func (w *Watchdog) syncFileSystem(folder string) bool {
-	return w.local != nil && w.local.syncFileSystem(folder)
+// syncFileSystem syncs the whole file system that has a folder, and reports whether it has in time. It needs the settlers' turn.
+func (l *copyLog) syncFileSystem(folder string) bool {
+	if l.disk.local == nil || time.Now().Before(l.fileSystemRestEnds) || !l.isSyncingFileSystem.CompareAndSwap(false, true) {
+		return false
+	}
+	synced := make(chan bool, 1)
+	go func() {
+		isSynced := l.disk.local.syncFileSystem(folder)
+		l.isSyncingFileSystem.Store(false)
+		synced <- isSynced
+	}()
+	select {
+	case isSynced := <-synced:
+		return isSynced
+	case <-time.After(fileSystemWait):
+		l.fileSystemRestEnds = time.Now().Add(fileSystemRest)
+		return false
+	}
 }
