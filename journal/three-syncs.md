@@ -63,7 +63,7 @@ Ten boxes on one ext4, on 16 cores of a quiet 32-core machine, with 1,000 publis
 
 On a disk that other programs were writing to heavily, one run was worse than before: 1,229 a second against 1,700. I put that down to noise, which was wrong. There `syncfs` could take half a minute,
 a kept copy's rename waited for it under the shelf's lock, and so did every publish that needed one. At 300 a second the slowest took 27 s, against 4 s for the old build beside it, and at 1,000 most were refused.
-So `syncfs` now has one second, and then a minute's rest, and a rename that is late for its segment waits for nothing. The table is from before that.
+So `syncfs` now has one second, and then a minute's rest, and a rename that is late for its segment waits for nothing. With `syncfs` delayed by 25 s, the slowest then took 0.5 s. The table is from before that.
 
 What went wrong on the way:
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -102,11 +103,10 @@ func losePowerAtEachStep(t *testing.T, size int) {
 	for _, keepNames := range []bool{false, true} {
 		for crashAt, sealed := 1, false; !sealed; crashAt++ {
 			disk := storetest.New(1 << 20)
-			steps := 0
+			var steps atomic.Int32
 			floor := open(t, disk.Mount(), 1<<20)
 			disk.Before(func(string, string) {
-				steps++
-				if steps == crashAt {
+				if int(steps.Add(1)) == crashAt {
 					disk.LosePower(keepNames)
 				}
 			})
