@@ -38,6 +38,12 @@ A starved box uses little CPU, so the length of the run queue counts too.
 **The prototypes had seemed to lose a third flat out. That could not be repeated.** Reads for each second of CPU, over nginx's, were 1.02 for 3984dbec, 1.04 with the prototype of threads,
 and 1.10 with the other four. Single runs of each went from 0.8 to 1.3, so it was probably noise; all five were not played together again. This build gave 0.98, and the one before it 1.00.
 
+## An open stall
+
+A box answered 1,000 hits a second for 7 s while a release of 20,000 files was deployed, three times. Its slowest hit took 35, 223 and 85 ms, and with its threads fixed at two, 26, 78 and 38.
+The cause was not traced. The suspect is a collection that begins on one thread, since `GOMAXPROCS` can't change until that ends. Making the change on a goroutine of its own
+did not help (155, 302 and 65 ms), and was not kept. The next thing to try is to take all threads before a collection is due.
+
 ## The monitor's slack
 
 A thread can set only its own slack, and the monitor runs no goroutine. So all threads take the long one, and the others give it back. With cgo Go can't have all
