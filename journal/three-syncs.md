@@ -69,6 +69,7 @@ What went wrong on the way:
 
 - A settling ended its segment just after an append, before those copies had their names. They fell back to their own syncs, and then waited for the settling. With syncs of 4 s that was every copy. It now waits 100 ms for them.
 - A file that was out of sight at its settling was dropped from the log unsynced, and counted again once it was back. It is now condemned until it has been read and synced.
+- A file that failed at its settling was condemned quietly, so its next failure was no news, and repair never heard. The simulation found that, in one seed of 40.
 - A start first wrote each file beside its place. The simulation found that this went over `--disk-mb`, in one seed of 400. It now writes in place.
 - On a disk that failed every write, a start gave the copies up. Restoring them later was not enough: the simulation found that the budget missed them, and that a read-only box refused them in a cut.
   They are now read from the log meanwhile.
@@ -104,7 +105,7 @@ So every busy publisher found an outage every 3.5 s. It now asks each second in 
 
 | | before | now | aim | the limit |
 | --- | --- | --- | --- | --- |
-| served within 300 ms, at 1,000 expiring publishes a second | 94.5% | 99.6% | 99% | met, in one run on tmpfs |
+| served within 300 ms, at 1,000 expiring publishes a second | 94.5% | 99.6% | 99% | met in two runs on tmpfs; not shown on a quiet real disk |
 | syncs to the 201 | 5 | 3 | 3 | It is 4 over 128 KiB. It is one more if no holder is trusted, since the kept copy's name needs its version. |
 | syncs to a reader | 9 to 10 | **4** | 3 | The fourth is the demand copy. To overlap it, the cache would have to keep bytes under a version that may yet be refused. Depth adds none by design, but only one level was measured. |
 | round trips, for 100 KB | 3.7, 4.5 | 3.0, **3.5** | 3 | The half is the proposal's way to the leader. To send that with the bytes would commit records that have no floor. Over 512 KiB is unchanged. |

@@ -277,6 +277,11 @@ func TestAFileThatFailsItsSyncIsCondemnedAndKeepsNoOtherInTheLog(t *testing.T) {
 		if floor.Has(bad) || !floor.Has(good) || floor.Fault() == nil || loggedBytes(disk) > 0 {
 			t.Errorf("the bad copy counts: %v; the fault is %v; the log has %d bytes", floor.Has(bad), floor.Fault(), loggedBytes(disk))
 		}
+		reports := 0
+		floor.OnRot(func(object.Record, error) { reports++ })
+		if floor.Verify(bad) == nil || floor.Verify(bad) == nil || reports != 1 {
+			t.Errorf("repair heard of the bad copy %d times", reports)
+		}
 	})
 }
 

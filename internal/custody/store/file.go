@@ -36,6 +36,8 @@ const (
 	// unreadable lasts until the file is next read whole: a wrong permission or an unmounted volume
 	// may strike all three copies at once, and leave none to repair from.
 	unreadable
+	// unreported goes with unreadable until the hook for rot has heard of that.
+	unreported
 )
 
 func (f *Floor) newFile(l Label, stamp Stamp, chargedBytes int64) file {

@@ -181,7 +181,8 @@ func (f *Floor) condemnIfAtFault(rec object.Record, c file, err error) error {
 	}
 	var isNews bool
 	isCurrent := f.amend(c, func(c *file) {
-		isNews = !c.condemned()
+		isNews = !c.condemned() || c.is(unreported)
+		c.mark(unreported, false)
 		c.mark(verdict, true)
 	})
 	if !isCurrent {

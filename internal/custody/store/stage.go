@@ -177,7 +177,7 @@ func (s *Stage) Seal(label Label, size int64, root object.Hash) error {
 func (s *Stage) beginMoveLocked(c file, size int64, hashes object.ChunkHashes) (*Move, error) {
 	f := s.floor
 	m := &Move{disk: f.disk, StagedCopy: StagedCopy{File: s.out, Size: size, From: s.path, To: c.path()}}
-	m.OnUnsynced = func() { f.amend(c, func(c *file) { c.mark(unreadable, true) }) }
+	m.OnUnsynced = func() { f.amend(c, func(c *file) { c.mark(unreadable|unreported, true) }) }
 	side := f.sidecars.get(c.upload)
 	if s.intent != nil {
 		side.Intent = s.intent
