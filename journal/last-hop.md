@@ -47,7 +47,7 @@ Those who failed had all asked in the first 0.3 s. There were three causes.
 
 **What is left is TLS.** In the second attack's first second, 63% of the CPU is in `crypto/tls`, and 13% in the collector. So 4,000 handshakes are a second of two threads, and someone must be last.
 
-On shared Intel cores the other 22 attacks had a p99 of 461 ms at most, and a peak of 232 MB of 300.
+In three runs of all 24 attacks in four lanes, no rider failed. `TLS reads that wait` had 905 to 1,285 ms, and the others 529 at most. The highest peak was 256 MB of 300.
 Giving the last in line its turn only if it had come after the burst, and not at its end, changed nothing: 488 to 1,129 ms against 600 to 1,484, in six runs each.
 
 | only reasoned about | why not |
