@@ -22,7 +22,7 @@ At a URL that no excerpt covers, so it does with `_headers`, CORS and rules that
 
 ## Two limits
 [The slow clock](../bugs/k40-slow-clock-prolongs-a-link.md) was refuted in part, and that part is mended. [The stolen stand-in](../bugs/stolen-stand-in-has-a-thin-links-time.md) stands.
-Their three tests that were expected to fail now test the stated limits. Nobody else has checked those.
+Their three tests that were expected to fail were replaced, and are judged [below](#a-second-check-by-reading).
 
 ## Changed tests
 The rest are as strict as before, or stricter.
@@ -46,3 +46,28 @@ The rest are as strict as before, or stricter.
 - Twelve known issues have become limits in the table of cases. So has a thief's delay of a repair, in SECURITY.md.
 - Promise 4: cut off again, a late box refuses changed names at a host name or by a rule that no excerpt covers. It refuses a read that is crowded out, which it had served marked stale.
   And one that is upgraded while far behind refuses everything until it has caught up.
+
+## A second check, by reading
+It covers `3b22f8e4` to `f9665a26`, and the first check's own edits. Nothing was run. Changed tests that are not listed are as strict as before, or stricter.
+
+| test | verdict |
+| --- | --- |
+| Small objects that nobody reads | **Looser.** A quarter for all waste became a quarter on news and two thirds on none. The worst run would allow a third on none. |
+| Less is tried where many reads miss | **Looser.** It asks at 40% of misses what it asked at 25%, and followed a retuned constant. |
+| The busy soak | The same, but **no longer run by CI**, whose part of the fault check doesn't name it. |
+| A stolen stand-in | **Looser**, to the stated limits: 240 s for 90, and two copies for three. Both had been expected to fail. Two copies are there with no repair at all. |
+| The slow clock | Stricter for a right clock. No test shows the limit itself now. |
+| A box passes on no unapplied entries | Narrower, by design: routine entries that are committed now go before their sync. |
+| A read behind a site-mate's requests | Looser by 10 ms. Stricter in that nothing else may be asked for. |
+| `span.Choose` | Looser, by design: given a count, it takes robbed machines last, where it refused. |
+| A reader's rest goes before what is wanted soon | That half went with its mechanism. |
+| A full port, and the crowd's two other tests | The limits are the same. The crowd was wrong: its answers in a round depended on the machine's load. |
+| A holder that dies; the store's tests; the backup's revoke; site-mates' prefetches; sparse rot | As strict, or stricter. `3984dbec`'s guide already confirmed before it revoked. |
+
+Of `b84db08c`, `f9665a26`, `3aee6251`, `ba453166` and `1287b7d6`, none was seen to give a wrong answer. These are suspected, and not reproduced:
+
+- `store/move.go:94`: a late rename now comes before its sync's result is known. If that sync fails, the file may have replaced a good copy, and the log is dropped.
+  A kept copy that was good then still counts, since `Shelf.count` marks nothing and `OnUnsynced` is skipped. It takes two installs of one upload at once, and a failing disk.
+- `store/stage.go:238`: a floor copy whose `Finish` fails is marked unreadable but not unreported, so the hook for rot never hears of it. Its sealer does get the error.
+- `catalog/apply.go:48`: `1287b7d6` covers snapshots only. An ordinary edit is also visible before its watchers are told. If one edit has a commit and its erasure by a rule,
+  `discardUnbound` can take the file for a failed upload's, and delete it where it should go to the trash. No sync lies in that window.
