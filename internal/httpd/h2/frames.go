@@ -3,6 +3,7 @@ package h2
 import (
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -140,11 +141,22 @@ func (c *conn) widenLocked(f *http2.WindowUpdateFrame) error {
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeFlowControl}
 	}
 	s.enqueueLocked()
-	if wasShut && !s.isBegun && c.sendWindow > 0 && !c.isSending { // the client wants this one, though it leaves others stuck
-		s.beginLocked()
-		c.stacks.Go(s.run)
+	if wasShut && !s.isBegun && c.sendWindow > 0 { // the client wants this one, though it leaves others stuck
+		s.preferLocked()
 	}
 	return nil
+}
+
+// preferLocked begins a stream that is ready. During a send, which may be waiting for the client, it only makes it the next.
+func (s *stream) preferLocked() {
+	c := s.conn
+	if c.isSending {
+		s.unreadyLocked()
+		c.ready = slices.Insert(c.ready, 0, s)
+		return
+	}
+	s.beginLocked()
+	c.stacks.Go(s.run)
 }
 
 func (c *conn) settleLocked(f *http2.SettingsFrame) error {
