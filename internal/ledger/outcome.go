@@ -37,7 +37,7 @@ func (p Provenance) place() Place {
 type Fate struct {
 	Outcome UploadOutcome
 	Record  object.Record
-	// MayBeUntold means that it may rest on a snapshot of which the watchers have yet to hear.
+	// MayBeUntold means that it may rest on a snapshot, or an erasure, of which the watchers have yet to hear.
 	MayBeUntold bool
 }
 
@@ -71,7 +71,7 @@ func (e *Evidence) Outcomes(uploads []Provenance) []Fate {
 			}
 		}
 	}
-	if e.replica.IsBeingReplaced() {
+	if e.replica.IsBeingReplaced() || e.catalog.HasUntoldErasure() {
 		for i := range fates {
 			fates[i].MayBeUntold = true
 		}

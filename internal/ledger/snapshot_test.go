@@ -262,3 +262,25 @@ func TestAnOutcomeFromASnapshotSaysSoUntilTheWatchersHaveHeardOfThat(t *testing.
 		}
 	})
 }
+
+func TestAnOutcomeFromAnErasureSaysSoUntilTheWatchersHaveHeardOfThat(t *testing.T) {
+	simulate(t, shape{sites: 7, boxes: 1}, func(n *network) {
+		leader := n.status().Leader
+		box := n.at(n.thirdParties()[0])
+		erased := n.hold(leader, "maps/erased")
+		fate := func() ledger.Fate {
+			return box.Outcomes([]ledger.Provenance{{Upload: erased.upload, Ticket: erased.ticket}})[0]
+		}
+		atErasure := make(chan ledger.Fate, 1)
+		box.Watch(func(c ledger.Change) {
+			if c.Erased && len(atErasure) == 0 {
+				atErasure <- fate()
+			}
+		})
+		n.release(leader, erased)
+		n.within(time.Minute, "it has the erasure", func() bool { return len(atErasure) > 0 && !fate().MayBeUntold })
+		if first := <-atErasure; !first.MayBeUntold {
+			n.Errorf("before the watchers had heard, the fate was %+v", first)
+		}
+	})
+}

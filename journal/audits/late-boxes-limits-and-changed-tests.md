@@ -64,7 +64,7 @@ It covers `3b22f8e4` to `f9665a26`, and the first check's own edits. Nothing was
 | A full port, and the crowd's two other tests | The limits are the same. The crowd was wrong: its answers in a round depended on the machine's load. |
 | A holder that dies; the store's tests; the backup's revoke; site-mates' prefetches; sparse rot | As strict, or stricter. `3984dbec`'s guide already confirmed before it revoked. |
 
-Of `b84db08c`, `f9665a26`, `3aee6251`, `ba453166` and `1287b7d6`, none was seen to give a wrong answer. These are suspected, and not reproduced:
+Of `b84db08c`, `f9665a26`, `3aee6251`, `ba453166` and `1287b7d6`, none was seen to give a wrong answer. These were suspected, and were mended without being reproduced on real boxes:
 
 - `store/move.go:94`: a late rename now comes before its sync's result is known. If that sync fails, the file may have replaced a good copy, and the log is dropped.
   A kept copy that was good then still counts, since `Shelf.count` marks nothing and `OnUnsynced` is skipped. It takes two installs of one upload at once, and a failing disk.

@@ -164,13 +164,11 @@ func (s *Shelf) enter(rec object.Record, place ledger.Place, charged int64, rena
 	return s.count(c, s.disk.SyncDir(keptDir)) // with the files unlocked, so that many share one commit of the journal
 }
 
-// count lets a copy that has been moved in count, unless the sync of its name has failed. It returns that error.
+// count lets a copy that has been moved in count, unless its sync or its name's has failed. It returns that error.
 func (s *Shelf) count(c *keptCopy, err error) error {
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		c.bad = false
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.bad = err != nil // even if a good one was there, since this file has replaced it
 	return err
 }
 

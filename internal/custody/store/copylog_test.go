@@ -279,7 +279,8 @@ func TestAFileThatFailsItsSyncIsCondemnedAndKeepsNoOtherInTheLog(t *testing.T) {
 		}
 		reports := 0
 		floor.OnRot(func(object.Record, error) { reports++ })
-		if floor.Verify(bad) == nil || floor.Verify(bad) == nil || reports != 1 {
+		first := floor.Verify(bad)
+		if first == nil || floor.Verify(bad) == nil || reports != 1 {
 			t.Errorf("repair heard of the bad copy %d times", reports)
 		}
 	})

@@ -235,7 +235,7 @@ func (s *Stage) installLocked(c file, size int64, hashes object.ChunkHashes, roo
 func (f *Floor) enter(c file, err error) error {
 	// The file is under floor/ either way, so it is counted; but until it is synced it vouches for
 	// nothing.
-	c.mark(unreadable, err != nil)
+	c.mark(unreadable|unreported, err != nil)
 	f.budget.ReleaseFloor(f.swap(c.upload, c).charged())
 	f.mu.Lock()
 	hook := f.onSeal

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/ledger/tables"
@@ -44,15 +45,20 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			}
 			edit.Put(summary, "", encodeRow(after.summary))
 			edit.Mirror = after
+			c.hasUntoldErasure.Store(slices.ContainsFunc(s.changes, func(change Change) bool { return change.Erased }))
 		})
 		for i := range s.changes {
 			changed(s.changes[i])
 		}
+		c.hasUntoldErasure.Store(false)
 		if len(s.changes) <= sweepSteps {
 			c.changes = s.changes
 		}
 	}
 }
+
+// HasUntoldErasure reports whether a reader may have seen an erasure of which Apply has yet to tell.
+func (c *Catalog) HasUntoldErasure() bool { return c.hasUntoldErasure.Load() }
 
 // nextEdit reads as many entries as are applied at once. A release, a transaction or a sweep ends them, since it may change many names.
 func nextEdit(commands []Command, entries []chain.Entry) []Command {

@@ -128,6 +128,9 @@ type Catalog struct {
 	// past mirrors the history spans that have ended, and is read again when it is first needed after another has.
 	past atomic.Pointer[pastHistorySpans]
 
+	// hasUntoldErasure is set from before an edit with an erasure is visible until Apply has told of it.
+	hasUntoldErasure atomic.Bool
+
 	// Each command and change is a kilobyte, so Apply uses the same room again.
 	commands []Command
 	changes  []Change
