@@ -8,6 +8,7 @@ package budget
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -101,7 +102,8 @@ func (s *share) lacks(p Purpose, c Cost) time.Duration {
 
 // A Budget is safe for concurrent use. Only Wait blocks.
 type Budget struct {
-	lateness func() time.Duration
+	lateness    func() time.Duration
+	isSuspended atomic.Bool
 
 	mu             sync.Mutex
 	common, repair share
@@ -150,7 +152,7 @@ func (b *Budget) Spend(p Purpose, c Cost) { b.take(p, Cost{}, c) }
 // take pays if there is room for what is asked, and otherwise says how long there will be none.
 func (b *Budget) take(p Purpose, asked, paid Cost) (lack time.Duration) {
 	late := b.lateness()
-	if p == Guess && asked != (Cost{}) && late >= guessLag {
+	if p == Guess && asked != (Cost{}) && (late >= guessLag || b.isSuspended.Load()) {
 		return mostWait
 	}
 	b.mu.Lock()
@@ -162,6 +164,10 @@ func (b *Budget) take(p Purpose, asked, paid Cost) (lack time.Duration) {
 	}
 	return lack
 }
+
+// SuspendGuesses leaves no room for any while a box is cut off. Most would fail, and the rest would
+// take the few links that its readers have left.
+func (b *Budget) SuspendGuesses(isSuspended bool) { b.isSuspended.Store(isSuspended) }
 
 // Earn adds to a purpose's share, for work that has succeeded.
 func (b *Budget) Earn(p Purpose, c Cost) {

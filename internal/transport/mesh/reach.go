@@ -255,6 +255,7 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 	}
 	if m.sample.sites != nil && m.cfg.Liveness.Since(m.sample.began) >= m.cfg.Liveness.Patience() {
 		m.sites.Sampled(m.sample.sites, m.sample.began, now)
+		m.budget.SuspendGuesses(m.sites.CutOff())
 		m.sample.sites = nil
 	}
 	m.askSiteMateLocked(now)
@@ -324,6 +325,7 @@ func (m *Mesh) healLocked(now time.Time) {
 		}
 	}
 	m.sites.Reset()
+	m.budget.SuspendGuesses(false)
 	m.budget.Earn(budget.Upkeep, budget.Cost{Dials: maxRedials})
 	m.sample.sites = nil // it began before the heal
 	for _, l := range m.links {
