@@ -32,6 +32,8 @@ const (
 	recheckInterval = 4 * liveness.Turn
 	// firstRetry is the pause after a question's first quick failure. It doubles, so a box that refuses connections is dialled three times.
 	firstRetry = 2 * liveness.Turn
+	// silentTry is how long a failed try must have lasted to have met silence, with its first packet sent twice.
+	silentTry = 1200 * time.Millisecond
 	// renewAfter is the age at which a reader has evidence renewed in the background. It leaves time to finish before the evidence expires.
 	renewAfter = version.EvidenceLife - 2*time.Second
 )
@@ -119,7 +121,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 	request := peer.Message{Direct: true, Body: wire.Encode(q)}
 	refused := false
 	for pause := firstRetry; calling.Err() == nil; pause = min(2*pause, time.Second) {
-		again := time.Now().Add(pause)
+		began := time.Now()
 		a, err := l.exchange(calling, box, request)
 		if err == nil {
 			return a, nil
@@ -127,7 +129,10 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if _, refusal := errors.AsType[*object.Refusal](err); refusal {
 			refused = true
 		}
-		sleep.For(calling, time.Until(again))
+		if time.Since(began) >= silentTry {
+			l.awaitHeal(calling, box)
+		}
+		sleep.For(calling, pause-time.Since(began))
 	}
 	if refused && active() || isStillQueued.Load() {
 		return answer{}, errBusy
@@ -136,6 +141,14 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		l.Net.Ignored(box, asked)
 	}
 	return answer{}, context.Cause(calling)
+}
+
+// awaitHeal keeps a question from dialling across a known cut twice. The transport's own probes watch for the heal, and they
+// are few, while the boxes that readers ask grow with the network. A hidden box's dial says little of its own site.
+func (l *Locator) awaitHeal(ctx context.Context, box roster.Box) {
+	member, _ := l.Catalog.Roster().Lookup(box)
+	for !member.Hidden() && l.Net.Link(box).BeyondCut && sleep.For(ctx, liveness.Turn) {
+	}
 }
 
 // benefitOfTheDoubt is the further time that a box has, unless it has already ignored a question.

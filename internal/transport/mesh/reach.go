@@ -59,6 +59,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 	}
 	m.spareIfMeteredLocked(box, &link)
 	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
+	link.BeyondCut = !link.Warm && m.sites.CutOff() && m.inSilentSiteLocked(box)
 	return link
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/budget"
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -149,6 +150,34 @@ func TestABoxLearnsOnceThatItIsCutOffAndThenDialsLittle(t *testing.T) {
 		if dials := reader.Stats().Dials - before; dials > 4*seconds {
 			t.Errorf("%d dials in %d s", dials, seconds)
 		}
+	})
+}
+
+func TestABoxGuessesAtNothingAndKnowsWhoIsBeyondTheCutUntilItHeals(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		n := newTown(w, 20)
+		reader := n.inside[0]
+		check := func(isCut bool) {
+			t.Helper()
+			if reader.budget.Take(budget.Guess, budget.Cost{Messages: 1}) == isCut {
+				t.Errorf("cut off: %v; room for a guess: %v", isCut, isCut)
+			}
+			if beyond := slices.ContainsFunc(n.strangers(), func(box roster.Box) bool { return reader.Link(box).BeyondCut }); beyond != isCut {
+				t.Errorf("cut off: %v; a box is beyond a cut: %v", isCut, beyond)
+			}
+			if reader.Link(n.inside[1].member.Box).BeyondCut {
+				t.Error("a site-mate is beyond the cut")
+			}
+		}
+		n.cut(true)
+		noise, quiet := context.WithCancel(t.Context())
+		pester(noise, n.strangers(), 50, reader.read)
+		quiet()
+		time.Sleep(time.Minute)
+		check(true)
+		n.cut(false)
+		time.Sleep(time.Minute)
+		check(false)
 	})
 }
 

@@ -88,6 +88,8 @@ type Link struct {
 	Warm bool
 	// Shared is whether, with none open, a read can go by the connection that the two sites share.
 	Shared bool
+	// BeyondCut is set if this box is cut off, and has heard nothing from the other's site since.
+	BeyondCut bool
 	// Detour is what the connection adds to the round trip to the box's site, because a NAT relay carries it.
 	Detour time.Duration
 	// Suspect is whether the box is probably not worth trying: a connection to it has been refused or broken, or it has ignored
