@@ -23,3 +23,63 @@ No read failed, and no promise was broken. **The lab called itself a bottleneck 
 That was not isolated. The same was seen on a cold `rush`.
 
 The lead over nginx is far greater than on the two earlier unseen workloads. This one has few publishes and a small catalogue, so it shows how much workloads differ, and no gain.
+
+## A weekday and a weekend
+
+[`homeward.py`](../lab/workloads/homeward.py) and [`festival.py`](../lab/workloads/festival.py) each have 24 or 25 boxes in nine sites, 6,000 to 7,000 objects,
+32,000 to 36,000 scored reads and 700 to 750 publishes. Nobody but their authors had read them or their output before they were played, and these are all the runs.
+On a quiet 32-core machine the two builds took turns, the old one first. In each turn four networks ran at once: both workloads with that build on ten cores each,
+and both with nginx on six. So nginx ran twice on each seed. Its column is from the new build's turns, and in the old one's its p99 was within 1% of that.
+The lab was that of `a623332d` throughout.
+
+    python3 lab/workloads/homeward.py 1 day
+    tidewater-lab run day --binary B --riders h2 --links packets --scratch /dev/shm/lab --out runs/day    # or --system nginx
+
+| the weekday, seeds 1, 2, 3 | `a623332d` | `3984dbec` | nginx |
+| --- | --- | --- | --- |
+| live p99, ms | 19.3, 22.6, 22.9 | 15.0, 14.7, 14.9 | 36.3, 37.0, 37.5 |
+| live p99.9 | 40.5, 42.0, 41.3 | 41.0, 40.0, 41.1 | 46.3, 50.8, 51.4 |
+| p99 to a large read's last byte | 88, 78, 99 | 99, 72, 106 | 272, 189, 306 |
+| a publish's p99 | 160, 142, 154 | 174, 169, 162 | 49, 50, 50 |
+| MB between sites | 1,125, 1,181, 1,095 | 1,352, 1,452, 1,353 | 717, 791, 692 |
+| MB fetched ahead | 709, 726, 702 | 906, 931, 905 | |
+| of those, read | 162, 165, 153 | 146, 156, 145 | |
+| CPU, s | 65, 68, 65 | 93, 86, 94 | 22, 24, 21 |
+| stale reads | 4, 8, 5 | 7, 8, 10 | 0 |
+
+| the weekend, seeds 1, 2, 3 | `a623332d` | `3984dbec` | nginx |
+| --- | --- | --- | --- |
+| live p99, ms | 26.1, 23.3, 21.8 | 26.2, 20.3, 19.3 | 40.5, 40.8, 38.8 |
+| live p99.9 | 46.9, 43.7, 44.6 | 49.0, 41.1, 42.3 | 58.4, 60.8, 49.0 |
+| p99 to a large read's last byte | 103, 109, 124 | 134, 91, 124 | 345, 264, 272 |
+| a publish's p99 | 240, 316, 214 | 283, 294, 279 | 72, 81, 78 |
+| MB between sites | 1,112, 1,142, 1,123 | 1,567, 1,511, 1,491 | 786, 778, 730 |
+| MB fetched ahead | 705, 732, 708 | 1,052, 1,034, 1,003 | |
+| of those, read | 149, 162, 144 | 154, 169, 126 | |
+| CPU, s | 70, 74, 70 | 89, 86, 89 | 24, 26, 24 |
+| stale reads | 9, 11, 14 | 16, 9, 21 | 0 |
+
+No read or publish failed, no promise was broken, and the lab was a bottleneck in no run. The two builds [count what is fetched ahead differently](one-budget.md).
+
+**Four of the six aims were missed:** the p99 in five runs of six (0.53 to 0.65 of nginx's, for an aim of 0.55), and in every run the bytes (1.41 to 1.58, for 1.3),
+the share read of what was fetched ahead (20 to 23%, for half) and the CPU (2.9 to 3.1, for 1.5). A large read's last byte and a publish's p99 met theirs in every run.
+
+**The p99 is worse than the last release's:** by 29 to 54% on the weekday, and by 0 to 15% on the weekend. In return the new build moves 17 to 29% fewer bytes,
+and takes 14 to 31% less CPU. The likely cause is that it fetches less ahead. That was not isolated.
+
+In the new build's slowest 1%, nearly all reads are a first read anywhere (124 to 198 a run) or a site's first (114 to 198). Two rules fetch about 70% of the bytes that come ahead,
+and little of it is read: `scent` 241 to 295 MB, of which 10 to 18%, and `listing` 240 to 264 MB, of which 15 to 19%. `next_range`, `order` and `step` have 36 to 60% read.
+These workloads may now be tuned on, so later runs of them are no first playings.
+
+## Two that are not in this repository
+
+An independent check played them with `3984dbec`, on three seeds each. No later build's runs of them are recorded here.
+
+| | the first | the second |
+| --- | --- | --- |
+| live p99 wait, over nginx's | 0.79 to 0.87 | 0.69 to 0.74 |
+| bytes between sites, over nginx's | 1.64 to 1.75 | 1.52 to 1.55 |
+| p99 to a large read's last byte, over nginx's | 1.4 to 2.2 | 0.7 to 0.9 |
+| a publish's p99, s | 2 to 3 | 0.6 |
+
+Whole networks took 2.8 to 4.8 times nginx's CPU.
