@@ -63,3 +63,47 @@ So a box costs what 19 reads a second do, where the plan had 88. Five of the eig
 
 Since then a box sends fewer messages, guesses less, keeps its copies in a pack and runs on one thread when it is quiet. Handshakes, relayed messages and saturated machines showed only among 4,000.
 So: **do the same 4,000 now stay up on every machine, and is an ordinary box within 60 messages, 0.2 handshakes and 3% of a core?** It has the same workload, and as many machines.
+
+## The second table: `7ba041e7`
+
+**No. They did not collapse, but the most robbed machines still saturated, 4.4% of reads failed, and all three figures were missed.** It is one run, which took 300 core-hours.
+108 machines played, and lost 16% of their time. The lab's links ran 60 ms late at p99, so it called itself a bottleneck. [Its whole output](runs/4000-7ba041e7.txt) has more.
+Many changes lie between the runs, and the machines differed, so no gain here can be put down to one change.
+
+| | `ba784d13` | `7ba041e7` | aim |
+| --- | --: | --: | --: |
+| reads that failed with a box and a copy in reach | 10.0% | **4.4%** | 0.01% |
+| publishes that failed, of 16,640 | 6,764 | **481** | |
+| the median wait, ms | 26 | 9.2 | |
+| the largest box, MB | 2,029 | **430** | 150 |
+| an ordinary box when calm: messages a second | 135 | **131** | 60 |
+| handshakes (0.43 at the peak, before any fault) | 2.3 | **1.7** | 0.2 |
+| share of a core | 6.9% | **6.7%** | 3% |
+| GB fetched ahead, and the share read | 99, 10% | 87, 20% | |
+| times that the lead moved | 0 | 1, in the cut | |
+
+| stage | half | 90% | last | the limit, as above | up to 90%: computing, in the kernel, sending, stolen, idle | waiting for a core, a disk | why the last were last |
+| --- | --: | --: | --: | --: | --- | --- | --- |
+| joining, s | 42 | 47 | 76 | 2 | 23, 23, 5, 14, 34% | 46, 2% | slower machines: 24% stolen |
+| preloading, s, by all machines, of which most publish nothing | 0.9 | 182 | 395 | 20 | 27, 11, 3, 13, 46% | 24, 3% | the last publisher shared its machine with 47 boxes |
+
+| phase: each machine's live p99, ms | half | 90% | last | up to 90%: computing, in the kernel, sending, stolen, idle | waiting for a core, a disk | the last tenth: idle, stolen, waiting for a core |
+| --- | --: | --: | --: | --- | --- | --- |
+| peak | 463 | 1,704 | failed | 22, 19, 5, 14, 40% | 35, 7% | 11, 34, 76% |
+| flash crowd | 430 | 1,507 | failed | 21, 19, 5, 13, 42% | 33, 6% | 17, 26, 69% |
+| deaths | 418 | failed | failed | 23, 20, 5, 13, 39% | 37, 7% | 37, 30, 46% |
+| cut | 983 | failed | failed | 23, 20, 5, 14, 38% | 38, 6% | 13, 39, 73% |
+| heal | 1,294 | failed | failed | 28, 22, 5, 13, 32% | 46, 6% | 5, 40, 86% |
+| calm | 430 | failed | failed | 24, 20, 5, 13, 39% | 37, 7% | 7, 40, 83% |
+
+Measured from outside in the deaths, the median machine used 67% of its CPU and the busiest 92%, and 36% and 49% of their memory.
+
+**The wrong guess was that cutting the ledger's and the mesh's messages would halve a box's.** Chunks are now most of them: about 36 asks and 38 pieces of data a second, and 12 relayed,
+for ten reads. The ledger is 13, gossip 9 and pings 6. So the next cut is in guessing and in passing on. Trusted holders still send 270 surveys a second each, and the leader 1,200 to 1,900 messages.
+
+**The checker found promises broken.** No read had wrong bytes. None of these has been traced:
+
+- Some 600,000 reads were refused or timed out with a copy in reach, most of them in the phases with starved or saturated boxes.
+- At least one read got an old version 11.1 s after the new one was acknowledged. The checker prints only its first findings, so there may be more.
+- At least 14 versions on a wiped box, behind a full uplink of 25 Mbit/s, still had only two floor copies 164 s later.
+- One version timed out when it was read back after the run. So it was not shown to be safe.
