@@ -147,7 +147,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 // are few, while the boxes that readers ask grow with the network. A hidden box's dial says little of its own site.
 func (l *Locator) awaitHeal(ctx context.Context, box roster.Box) {
 	member, _ := l.Catalog.Roster().Lookup(box)
-	for !member.Hidden() && l.Net.Link(box).BeyondCut && sleep.For(ctx, liveness.Turn) {
+	for !member.Hidden() && l.Net.Link(box).BeyondCut && sleep.For(ctx, recheckInterval) {
 	}
 }
 
@@ -173,24 +173,31 @@ func (l *Locator) isFar(box roster.Box) bool {
 func (l *Locator) withPatience(ctx context.Context, box roster.Box, allow func(patience, waited time.Duration) time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	began := time.Now()
-	go func() {
-		var patience, common time.Duration
-		for {
-			patience = max(patience, l.Liveness.PatienceWith(box))
-			common = max(common, l.Liveness.Patience())
-			l.granted.note(common) // so a box's own lateness buys it no more of a read's time
-			waited := l.Liveness.Since(began)
-			left := allow(patience, waited) - waited
-			if left <= 0 {
-				cancel(errSilent)
-				return
-			}
-			if !sleep.For(ctx, min(max(left, liveness.Turn), recheckInterval)) {
-				return
-			}
+	var patience, common time.Duration
+	var next atomic.Pointer[time.Timer] // most questions are answered before it fires, and so wake nothing
+	var look func()
+	look = func() {
+		if ctx.Err() != nil {
+			return
 		}
-	}()
-	return ctx, func() { cancel(nil) }
+		patience = max(patience, l.Liveness.PatienceWith(box))
+		common = max(common, l.Liveness.Patience())
+		l.granted.note(common) // so a box's own lateness buys it no more of a read's time
+		waited := l.Liveness.Since(began)
+		left := allow(patience, waited) - waited
+		if left <= 0 {
+			cancel(errSilent)
+			return
+		}
+		next.Store(time.AfterFunc(min(max(left, liveness.Turn), recheckInterval), look))
+	}
+	look()
+	return ctx, func() {
+		cancel(nil)
+		if timer := next.Load(); timer != nil {
+			timer.Stop()
+		}
+	}
 }
 
 func (l *Locator) exchange(ctx context.Context, box roster.Box, m peer.Message) (answer, error) {
