@@ -85,3 +85,23 @@ A holder's start sizes a million files, reads 246 MB of intents and replays the 
 
 The entry that begins format 4 rewrote every record. It now rewrites 512, and sweeps do the rest. A copyset that is partly filled is sound, so nothing is hidden meanwhile:
 repair only waits for the end before it names stand-ins.
+
+## Readers behind a cut, after one budget
+
+CI's comparison of 250 and 1,000 boxes failed: a cut-off reader's work grew 1.56 times, where 1.5 is allowed. The test was not changed.
+Each row is one run, in simulated ms of CPU a second. The small side is the mean of only three boxes, and one build gave 12.0, 12.9 and 13.3.
+
+| build | 250 | 1,000 | growth |
+| --- | --: | --: | --: |
+| `ba784d13` | 20.6 | 26.3 | 1.27 |
+| `f9665a26` | 13.5 | 21.1 | 1.56 |
+| no guesses while cut off, kept | 12.9 | 19.8 | 1.53 |
+| that, and no sweep for stand-ins | 12.7 | 19.4 | 1.52 |
+| that, and 1 s for a holder beyond a known cut in place of 2.5. It would have weakened a promise. | 12.4 | 19.3 | 1.56 |
+| no second dial beyond a known cut, looking for the heal eight times a second | 13.0, 14.4 | 20.8, 22.1 | 1.60, 1.54 |
+| no guesses, no second dial, two looks a second, and no goroutine to time each question, kept | 12.0 to 13.3 | 18.2 | 1.37 to 1.52 |
+
+**The wrong guess was dials.** They doubled with the size, but cost a tenth of the whole, and most of the rest is wake-ups. Looking for the heal first cost more than the dials that it saved.
+
+Both sizes do less than they did. The small one fell further, somewhere among the commits that brought [one budget](one-budget.md), probably because guesses now bring a site much of so small a catalogue.
+**Among 1,000 the same guesses are waste:** when calm a box sends 9.7 chunks a second where it sent 3.3, and the waits are the same, 14 and 48 ms. That is not mended, and the check has little margin until it is.
