@@ -24,7 +24,7 @@ Neighbours add up these accounts, and prices climb steeply toward two limits:
 
 | who | may leave unread |
 | --- | --- |
-| each rule | as much as was read of it, plus a trial: 2 to 12% of what reads needed from other sites, and least where most reads miss |
+| each rule | as much as was read of it, plus a trial: 2 to 12% of what reads needed from other sites, and [next to none](work-that-grows.md#readers-behind-a-cut-after-one-budget) where most reads miss |
 | all rules | a quarter of what reads needed, or 1.2 times while disks have room. Past that, each is held to its part, by what was read of it |
 
 A full disk takes no guess with less than one chance in five. A folder's new names are guessed at only while it is new or has readers. Messages come out of [the box's budget](../docs/design/mesh.md#background-work).

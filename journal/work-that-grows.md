@@ -104,4 +104,16 @@ Each row is one run, in simulated ms of CPU a second. The small side is the mean
 **The wrong guess was dials.** They doubled with the size, but cost a tenth of the whole, and most of the rest is wake-ups. Looking for the heal first cost more than the dials that it saved.
 
 Both sizes do less than they did. The small one fell further, somewhere among the commits that brought [one budget](one-budget.md), probably because guesses now bring a site much of so small a catalogue.
-**Among 1,000 the same guesses are waste:** when calm a box sends 9.7 chunks a second where it sent 3.3, and the waits are the same, 14 and 48 ms. That is not mended, and the check has little margin until it is.
+**Among 1,000 the same guesses are waste:** when calm a box sends 9.7 chunks a second where it sent 3.3, and the waits are the same, 14 and 48 ms. The last row then failed one of three more runs, at 1.51, and in another the trusted boxes' work grew 1.50 times.
+
+So a rule's trial now fades once over 30% of reads leave their site, as a power of 30% over that share. Each row is one run. The model's cells are p99 in ms / bytes over an ideal cache's.
+
+| power | the worst growth | messages when calm, among 1,000 | a cut-off reader, 250 and 1,000 | model: `rush` | evening | long tail |
+| --- | --: | --: | --- | --- | --- | --- |
+| none | 1.48 to 1.51 | 34 | 12.8, 19.4 | 26.4 / 1.35 | 4.6 / 1.10 | 45.5 / 1.28 |
+| 2 | 1.51 | 28 | 14.3, 21.5 | 26.5 / 1.33 | 4.7 / 1.10 | 45.4 / 1.26 |
+| 4, kept | 1.34 | 23 | 18.3, 24.6 | 27.1 / 1.32 | 4.7 / 1.10 | 46.0 / 1.23 |
+| 8 | 1.34 | 21 | 19.6, 26.2 | 28.0 / 1.30 | 4.7 / 1.10 | 46.9 / 1.21 |
+
+The calm waits among 1,000 stayed the same. **But the growth fell partly because the small side got dearer:** a site that has guessed less has more to search for in a cut, at both sizes.
+The constant was chosen on this check. Real boxes have not been timed with it, and the first playings of unseen workloads came before it.

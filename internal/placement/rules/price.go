@@ -28,6 +28,9 @@ const (
 	reachableMisses = 0.12
 	leastTrialScale = 0.3
 	mostTrialScale  = 2
+	// Beyond hopelessMisses it fades away, until reads or a rule's own yield have warmed the site.
+	// Otherwise the larger a catalogue, the longer its boxes would guess in vain.
+	hopelessMisses = 0.3
 	// All rules together may waste a share of what reads have needed, or else openingTrials. The
 	// share is larger while a disk has room, since what has not been read yet still may be.
 	roomyDiskShare = 1.2
@@ -52,13 +55,18 @@ func pressure(wasted float32, limit float64) float64 {
 	return share * share * share * share
 }
 
+// trialScale goes by the share of reads that leave their site.
+func trialScale(misses float64) float64 {
+	return min(mostTrialScale, max(leastTrialScale, reachableMisses/misses)) * min(1, math.Pow(hopelessMisses/misses, 4))
+}
+
 // prices works them out from the least.
 func (a *Account) prices(least float64) (prices Prices) {
 	opening := leastTrialBytes * max(1, float64(a.Boxes))
 	limit := max(openingTrials*opening, float64(a.Allowed))
 	all := min(pressure(a.Wasted(), limit), pressure(maxOverspending, 1))
-	misses := float64((a.Longer[0] + 1) / (a.Reads + 1))
-	trial := max(opening, trialShare*float64(a.Needed)) * min(mostTrialScale, max(leastTrialScale, reachableMisses/misses))
+	misses := min(1, float64((a.Longer[0]+1)/(a.Reads+1)))
+	trial := max(opening, trialShare*float64(a.Needed)) * trialScale(misses)
 	// Each rule is credited with a chunk, so that each has a part.
 	var allRead float64
 	for _, rule := range a.Rules {

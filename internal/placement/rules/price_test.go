@@ -55,6 +55,17 @@ func TestLessIsTriedWhereSoManyReadsMissThatNoGuessWouldMoveTheP99(t *testing.T)
 	}
 }
 
+func TestWhereMostReadsMissOnlyARuleThatIsReadGoesOnGuessing(t *testing.T) {
+	a := Account{Boxes: 1, Needed: 10e6, Allowed: 12e6, Reads: 1000}
+	a.Longer[0] = 600
+	a.Rules[ForListing] = Balance{Wasted: 0.5e6}
+	a.Rules[ForOrder] = Balance{Wasted: 0.5e6, Read: 1e6}
+	prices := a.prices(leastPrice)
+	if prices[ForListing] < dearestListing || prices[ForOrder] > 2*leastPrice {
+		t.Errorf("a rule that is never read has a price of %g, and one that is %g", prices[ForListing], prices[ForOrder])
+	}
+}
+
 func TestATinyPrefetchIsChargedForTheBlockThatItWrites(t *testing.T) {
 	l := newLead(math.MaxInt)
 	f := factsOf(piece(1, 0))
