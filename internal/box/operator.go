@@ -105,6 +105,9 @@ func (b *box) health() diagnosis.Health {
 		Lost:              floor.Lost,
 		Unreachable:       floor.Unreachable,
 
+		Certified:      b.ports.certificates.Certified(),
+		Host:           b.riderAddress().Host(),
+		Steered:        b.steered(),
 		Expected:       b.expected.Share(),
 		LostFoundBytes: lostFound,
 	}

@@ -8,10 +8,12 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
 )
 
 // wireSteering lets riders find the boxes that are ready.
@@ -43,6 +45,18 @@ func (b *box) wireSteering() error {
 	return nil
 }
 
+// steered lists the names that this box answers DNS for, as its Health has them.
+func (b *box) steered() (hosts []string) {
+	if b.ports.dns == nil {
+		return nil
+	}
+	for _, name := range b.cfg.DNSNames {
+		hosts = append(hosts, object.CanonicalHost(name))
+	}
+	hosts = append(hosts, slices.Sorted(slices.Values(b.bucketHosts()))...)
+	return hosts[:min(len(hosts), diagnosis.MaxSteered)]
+}
+
 func (b *box) bucketHosts() (hosts []string) {
 	for _, bucket := range b.ledger.Buckets() {
 		hosts = append(hosts, bucket.Hosts...)
@@ -65,7 +79,9 @@ func (c Config) checkDNS() error {
 
 // riderAddress is where riders reach this box now.
 func (b *box) riderAddress() steer.Address {
-	return b.cfg.riderAddress(b.ports.web.Addr().String(), b.addressForRiders())
+	address := b.cfg.riderAddress(b.ports.web.Addr().String(), b.addressForRiders())
+	address.Certified = b.ports.certificates.Certified()
+	return address
 }
 
 // ridersPort is the port of the box's URL, or "" for its scheme's usual one.

@@ -78,6 +78,11 @@ func TestEachNameGetsTheCertificateThatServesItBest(t *testing.T) {
 	if choose(own, shared, "a.ride.example", later) != own || choose(own, shared, "b.ride.example", later) != shared {
 		t.Error("once the network's has expired, the box's own stands in for the names that it has")
 	}
+	ended := load(time.Minute, "old.example")
+	soon := now.Add(time.Hour / 2)
+	if choose(ended, shared, "127.0.0.1", now) != ended || choose(ended, shared, "127.0.0.1", soon) != shared || choose(ended, shared, "old.example", soon) != ended {
+		t.Error("once the box's own has expired, the network's stands in for the names that neither has")
+	}
 
 	for name, want := range map[string]time.Duration{"a.ride.example": time.Hour, "publish.example": time.Minute} {
 		s := &Store{own: load(time.Minute, name), loaded: now}

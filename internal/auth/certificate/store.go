@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/durable"
 )
 
@@ -79,17 +80,38 @@ func (s *Store) certificateFor(hello *tls.ClientHelloInfo) (*tls.Certificate, er
 }
 
 // choose gives the network's certificate for the names that it has, so that a trusted box keeps its own for publishers.
-// An operator who has gone back to renewing the files is not held to one that has expired.
+// Any other name, such as the admin port's loopback address, gets the box's own. But one that has expired gives way to
+// one that lasts longer and suits the name no worse, so an operator need renew only one of the two.
 func choose(own, shared *tls.Certificate, host string, now time.Time) *tls.Certificate {
-	if shared == nil || shared.Leaf.VerifyHostname(host) != nil {
+	if shared == nil {
 		return own
 	}
-	sharedExpired := now.After(shared.Leaf.NotAfter)
-	ownLastsLonger := own.Leaf.NotAfter.After(shared.Leaf.NotAfter)
-	if sharedExpired && ownLastsLonger && own.Leaf.VerifyHostname(host) == nil {
-		return own
+	suits := func(c *tls.Certificate) bool { return c.Leaf.VerifyHostname(host) == nil }
+	first := own
+	second := shared
+	if suits(shared) {
+		first = shared
+		second = own
 	}
-	return shared
+	isOutlasted := now.After(first.Leaf.NotAfter) && second.Leaf.NotAfter.After(first.Leaf.NotAfter)
+	if isOutlasted && suits(second) == suits(first) {
+		return second
+	}
+	return first
+}
+
+// Certified is the names that are now served with a certificate that has not expired.
+func (s *Store) Certified() object.Certified {
+	if s == nil {
+		return nil
+	}
+	var names []string
+	for _, c := range []*tls.Certificate{s.fromFiles(), s.shared.Load()} {
+		if c != nil && time.Now().Before(c.Leaf.NotAfter) {
+			names = append(names, c.Leaf.DNSNames...)
+		}
+	}
+	return object.Certify(names)
 }
 
 func (s *Store) fromFiles() *tls.Certificate {

@@ -3,6 +3,8 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -113,8 +115,10 @@ func statusOf(err error) int {
 func (b bucket) key(name string) string { return strings.TrimPrefix(path.Join(b.prefix, name), "/") }
 
 // Put goes by way of a nameless file, since a request is signed with its body's hash, and may be sent again.
+// A bucket with Object Lock needs a checksum too, and MD5 is the one that every store knows.
 func (b bucket) Put(ctx context.Context, name string, r io.Reader) error {
-	file, err := spool(r)
+	checksum := md5.New()
+	file, err := spool(io.TeeReader(r, checksum))
 	if err != nil {
 		return err
 	}
@@ -123,7 +127,13 @@ func (b bucket) Put(ctx context.Context, name string, r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: &b.name, Key: new(b.key(name)), Body: io.NewSectionReader(file, 0, size), ContentLength: &size})
+	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket:        &b.name,
+		Key:           new(b.key(name)),
+		Body:          io.NewSectionReader(file, 0, size),
+		ContentLength: &size,
+		ContentMD5:    new(base64.StdEncoding.EncodeToString(checksum.Sum(nil))),
+	})
 	return err
 }
 
@@ -179,10 +189,15 @@ func (b bucket) List(ctx context.Context, folder string) (map[string]int64, erro
 
 func (b bucket) IsPublic(ctx context.Context, name string) (bool, error) {
 	asAnybody := func(o *s3.Options) { o.Credentials = nil }
-	_, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.key(name))}, asAnybody)
+	blob := &s3.HeadObjectInput{Bucket: &b.name, Key: new(b.key(name))}
+	_, err := b.client.HeadObject(ctx, blob, asAnybody)
 	switch statusOf(err) {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return false, nil
+	case http.StatusBadRequest:
+		// Some stores call an unsigned request malformed. That is the reason only if the same request works with a signature.
+		_, err = b.client.HeadObject(ctx, blob)
+		return err != nil, err
 	}
 	return true, err
 }

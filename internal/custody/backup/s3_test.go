@@ -43,6 +43,31 @@ func TestOnlyARefusalShowsThatAnS3BucketIsPrivate(t *testing.T) {
 	}
 }
 
+func TestAStoreThatCallsOnlyUnsignedRequestsMalformedIsPrivate(t *testing.T) {
+	store := serveS3(t, func(w http.ResponseWriter, before int) {
+		w.WriteHeader([]int{http.StatusBadRequest, http.StatusOK}[before])
+	})
+	isPublic, err := store.IsPublic(t.Context(), networkBlob)
+	if isPublic || err != nil {
+		t.Errorf("got %v, %v", isPublic, err)
+	}
+}
+
+func TestAnUploadToS3HasTheChecksumThatObjectLockNeeds(t *testing.T) {
+	serveS3(t, nil) // for its credentials
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-MD5") != "kAFQmDzST7DWlj99KOF/cg==" {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+	err := must(Open("s3://backups/net")).Put(t.Context(), "blob", strings.NewReader("abc"))
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryTransferOutlastsAnS3OutageThatAllMeetTogether(t *testing.T) {
 	store := serveS3(t, func(w http.ResponseWriter, before int) {
 		w.WriteHeader([]int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusOK}[min(before, 2)])

@@ -105,6 +105,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		Fresh:        state.Fresh,
 		Voters:       state.Voters,
 		Boxes:        boxes,
+		IsPartial:    len(boxes) < coverage.Boxes,
 		DiskDaysLeft: disks.DaysLeft,
 	})
 	members := make([]Member, len(boxes))

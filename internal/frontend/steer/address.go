@@ -23,6 +23,8 @@ const (
 type Address struct {
 	URL string       `cbor:"1,keyasint" json:"url"`
 	IPs []netip.Addr `cbor:"2,keyasint,omitempty" json:"-"`
+	// Certified is the host names that riders may ask for there.
+	Certified object.Certified `cbor:"9,keyasint,omitempty" json:"-"`
 }
 
 // check refuses an address that no operator could have given a box. Another box's word is repeated
@@ -45,8 +47,8 @@ func (a Address) check() error {
 // isHosts reports whether an address could be one machine's.
 func isHosts(ip netip.Addr) bool { return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() }
 
-// host is that of the URL, in canonical form.
-func (a Address) host() string {
+// Host is that of the URL, in canonical form.
+func (a Address) Host() string {
 	u, err := url.Parse(a.URL)
 	if err != nil {
 		return ""

@@ -114,7 +114,7 @@ func (r Responder) addressesOf(host, zone string, asker rider) (ips []netip.Addr
 		return slices.Clone(r.NameServers[server].IPs), serversTTLS
 	}
 	if r.leadsToAnyBox(host) {
-		return nearestIPs(r.Directory.boxesFor(asker), asker), ttlS
+		return certifiedIPs(r.Directory.boxesFor(asker), asker, host), ttlS
 	}
 	box, isReady := r.boxNamed(host, zone)
 	if !isReady && len(r.NameServers) == 0 && host == r.serversOf(zone)[0].Host {
@@ -158,6 +158,17 @@ func (r Responder) exists(host, zone string) bool {
 	_, isReady := r.boxNamed(host, zone)
 	return isReady || isSite && !isBox || slices.ContainsFunc(slices.Concat(r.Domains, r.BucketHosts()), isBelow) ||
 		slices.ContainsFunc(r.Directory.Boxes(), func(b Box) bool { return b.hostName != host && isBelow(b.hostName) })
+}
+
+// certifiedIPs is nearestIPs among the boxes that have a certificate for a name. If the rider reaches none of those,
+// it is given the others: a proxy in front may have the certificate, or its authority may be about to check the name.
+func certifiedIPs(boxes []Box, r rider, host string) []netip.Addr {
+	certified := slices.DeleteFunc(slices.Clone(boxes), func(b Box) bool { return b.Certified.RulesOut(host) })
+	ips := nearestIPs(certified, r)
+	if len(ips) == 0 {
+		return nearestIPs(boxes, r)
+	}
+	return ips
 }
 
 // nearestIPs lists addresses of the first site that has any which a rider reaches.

@@ -47,7 +47,7 @@ type Box struct {
 }
 
 func boxAt(m roster.Member, a Address) Box {
-	return Box{Name: m.Box, Site: m.Site, Address: a, hostName: a.host(), isHidden: m.Hidden(), isBehindNAT: m.IsBehindNAT(), publicIP: m.PublicIP()}
+	return Box{Name: m.Box, Site: m.Site, Address: a, hostName: a.Host(), isHidden: m.Hidden(), isBehindNAT: m.IsBehindNAT(), publicIP: m.PublicIP()}
 }
 
 // Config is what one box knows for itself.

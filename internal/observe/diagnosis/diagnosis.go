@@ -33,8 +33,9 @@ type View struct {
 	// Fresh is whether that box has lately had news from the ledger's leader.
 	Fresh  bool
 	Voters []roster.Box
-	// Boxes has every box of the sites that it covers.
-	Boxes []Box
+	// Boxes has every box of the sites that it covers. IsPartial says that there are other sites.
+	Boxes     []Box
+	IsPartial bool
 	// DiskDaysLeft is how long the whole network's disks will last, or nil if they are not filling or nobody has worked it out.
 	DiskDaysLeft *float64
 }
@@ -79,6 +80,7 @@ const (
 	silent
 	lost
 	unreachable
+	wrongCertificate
 	tooFewVoters
 	undialable
 	lying
@@ -102,13 +104,14 @@ const (
 	adopted
 	relayed
 	heldBack
+	passedOver
 	kinds
 )
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "wrong-certificate", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "passed-over",
 	}[k]
 }
 
@@ -150,6 +153,7 @@ func Diagnose(v View) Diagnosis {
 	leaderless := !behindCut && d.findNoLeader()
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
+	d.findWrongCertificates()
 	d.findTooFewVoters()
 	d.findLiars()
 	d.findUnkept()

@@ -60,6 +60,11 @@ type Health struct {
 	HaltedBy roster.Box `cbor:"39,keyasint,omitempty" json:"halted_by,omitempty"`
 	// Rival is a box that has lately shown it a different ledger.
 	Rival roster.Box `cbor:"31,keyasint,omitempty" json:"rival,omitempty"`
+	// Certified is the names that it has a certificate for, and Host that of its own URL.
+	Certified object.Certified `cbor:"140,keyasint,omitempty" json:"-"`
+	Host      string           `cbor:"141,keyasint,omitempty" json:"-"`
+	// Steered is the names that it answers DNS for with any box's address.
+	Steered []string `cbor:"142,keyasint,omitempty" json:"-"`
 
 	// Version is its program's.
 	Version string `cbor:"10,keyasint,omitempty" json:"version,omitempty"`
