@@ -60,7 +60,4 @@ require (
 	github.com/prometheus/procfs v0.22.0 // indirect
 	github.com/x448/float16 v0.8.4 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
-	harborline.example/tidewater/client v0.0.0
 )
-
-replace harborline.example/tidewater/client => ./client

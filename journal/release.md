@@ -27,6 +27,17 @@ module, and not from the building machine, or two builds would differ.
 too, but would change what every `go` command means in a clone. The price is that `go test ./...` doesn't enter it, and
 that `go install …/cmd/tidewater@version` can't work. Its tests against the real frontend moved to `lab/clients`.
 
+**Later the `replace` line went,** because a user's first command was `go install`. The commands need the client, and a module's archive leaves out both a
+nested module and symbolic links, so there were three ways:
+
+| option | result |
+| --- | --- |
+| One module | An app's module graph would gain the server's requirements, and the documented `replace …/client=../tidewater/client` would fail. |
+| Require a tagged client, and work in a `go.work` | `go mod tidy` ignores the workspace, and so needs the tag before the commit. Between tags, `@latest` would link an old client. |
+| **A generated copy, `internal/client`,** as `net/http` has of HTTP/2 | Chosen. It costs 2,100 generated lines, and a test that they are up to date. It works at every commit. |
+
+It was tried by `go install …/cmd/tidewater@latest` from a local git repository, with an empty module cache.
+
 ## A stranger's walk through it
 
 An independent check followed only the README and `docs/`, at e589fdb, before reading any code. The package was unpacked

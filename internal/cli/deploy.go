@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/object"
 )
 

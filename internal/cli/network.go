@@ -19,7 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 )
 
 // adminTimeout covers asking the most boxes that are ever asked, if all are silent. Drain and fsck have none, and a revocation has its own.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 )
 
 func get(in *invocation) *cobra.Command {

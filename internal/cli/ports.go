@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/custody/backup"
 	"harborline.example/tidewater/internal/frontend/admin"
 	"harborline.example/tidewater/internal/object"

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 

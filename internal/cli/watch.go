@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/object"
 )
 

@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/session"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/frontend/web"
 	"harborline.example/tidewater/internal/object"
 )

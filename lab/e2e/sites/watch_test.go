@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/client"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/lab/harness"
 )
 

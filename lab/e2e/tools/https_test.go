@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"harborline.example/tidewater/client"
 	"harborline.example/tidewater/internal/auth/certificate/certificatetest"
+	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/devnet/ports"
 	"harborline.example/tidewater/internal/devnet/process"
 	"harborline.example/tidewater/lab/harness"
