@@ -221,6 +221,8 @@ type Upload struct {
 	Compressible bool
 	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed variant.
 	Staged, IsEncoded bool
+	// Slot is as in object.Record.
+	Slot object.Slot
 	// Encoded names the version's own compressed variants.
 	Encoded object.Encoded
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.

@@ -96,7 +96,8 @@ func (w *Writer) callOffOf(request catalog.Command) catalog.Command {
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,
 // an abort changes nothing, and an announcement is what a voter needs to get its seat back.
 func needsOrder(c catalog.Command) bool {
-	return c.Op != catalog.OpStage && !c.IsFetch() && !isAbort(c.Condition) && c.Op != catalog.OpAnnounce
+	isStaging := c.Op == catalog.OpStage || c.Op == catalog.OpOpenStaging
+	return !isStaging && !c.IsFetch() && !isAbort(c.Condition) && c.Op != catalog.OpAnnounce
 }
 
 // awaitCallOffs waits for those that there are now, as long as a write would for a leader.

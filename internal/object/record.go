@@ -60,6 +60,8 @@ type Record struct {
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
 	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed variant.
 	Staged bool `cbor:"21,keyasint,omitempty"`
+	// Slot is set only in an entry. A staged version joins that staging, and any other completes it.
+	Slot Slot `cbor:"114,keyasint,omitzero"`
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.
 	Stored  Version `cbor:"22,keyasint,omitempty"`
 	Encoded Encoded `cbor:"23,keyasint,omitzero"`

@@ -74,6 +74,7 @@ func (p *Publisher) newUpload(in api.Upload) *upload {
 		MD5:         in.PartsMD5,
 		Origin:      in.Origin,
 		Staged:      in.Staged,
+		Slot:        in.Slot,
 		Encoded:     in.Encoded,
 		Tags:        in.Tags,
 		Multipart:   in.Multipart,

@@ -66,7 +66,7 @@ func nextEdit(commands []Command, entries []chain.Entry) []Command {
 	for _, e := range entries {
 		c := commandOf(e.Command)
 		commands = append(commands, c)
-		if c.isRelease() || c.Op == OpTransact || c.Op == OpTick || c.Op == OpSweep {
+		if c.isRelease() || c.Op == OpTransact || c.Op == OpAbortStaging || c.Op == OpTick || c.Op == OpSweep {
 			break
 		}
 	}
@@ -176,6 +176,9 @@ func (s *step) request(c Command, newest object.Record) Result {
 	if s.isAdopted(c) || s.alarm() != "" && c.ChangesVersions() {
 		return Result{Refused: object.NotNow}
 	}
+	if (c.Op == OpPublish || c.Op == OpStage) && !c.isAbort() && s.lacksStaging(&c.Record) {
+		return Result{Refused: object.NotFound}
+	}
 	switch c.Op {
 	case OpPublish:
 		if !c.Condition.Holds(newest) || s.repeatsErasedFile(&c.Record) {
@@ -186,6 +189,7 @@ func (s *step) request(c Command, newest object.Record) Result {
 			return Result{Refused: refused}
 		}
 		s.publish(c.Record, newest)
+		s.completeStaging(&c.Record)
 		s.keepToQuota(c.Record.Name.Bucket(), c)
 		return Result{Previous: newest.Version}
 	case OpStage:
@@ -194,8 +198,13 @@ func (s *step) request(c Command, newest object.Record) Result {
 			return Result{Refused: refused}
 		}
 		s.stage(c.Record)
+		s.joinStaging(&c.Record)
 		s.keepToQuota(c.Record.Name.Bucket(), c)
 		return Result{}
+	case OpOpenStaging:
+		return Result{Refused: s.openStaging(c.Staging)}
+	case OpAbortStaging:
+		return Result{Refused: s.abortStaging(keyOfStaging(c.Key, c.Record.Slot.Staging))}
 	case OpDeploy, OpRollback:
 		return s.deploy(c)
 	case OpTransact:
@@ -278,6 +287,7 @@ func (s *step) stamp(r, previous object.Record) object.Record {
 	r.Previous = previous.Version
 	r.ElapsedMs = s.Time.ElapsedMs
 	r.Stub = nil
+	r.Slot = object.Slot{}
 	r.Dating = nil
 	r = s.date(r, previous)
 	r.IdleMs = 0

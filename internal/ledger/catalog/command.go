@@ -110,6 +110,8 @@ type Command struct {
 	Routes []object.Route `cbor:"16,keyasint,omitempty"`
 	// Uploads are those that an OpWriteOff names.
 	Uploads []object.UploadID `cbor:"17,keyasint,omitempty"`
+	// Staging is what an OpOpenStaging opens.
+	Staging *object.Staging `cbor:"18,keyasint,omitempty"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.
@@ -157,7 +159,9 @@ func (c Command) Check(from roster.Member) error {
 	case c.checkOwnBucket() != nil:
 		return c.checkOwnBucket()
 	case c.Op == OpPublish || c.Op == OpStage || c.Op == OpErase || c.Op == OpForget:
-		return object.CheckStoredName(c.Record.Name)
+		return cmp.Or(object.CheckStoredName(c.Record.Name), c.Record.Slot.Check())
+	case c.Op == OpOpenStaging && c.Staging != nil:
+		return cmp.Or(c.Staging.Check(), object.CheckOwnBucket(c.Staging.Name.Bucket()))
 	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
 	case c.Op == OpTransact:

@@ -56,6 +56,8 @@ var gates = map[Op]gate{
 	OpAllow:         orderGate,
 	OpDismissForks:  orderGate,
 	OpStage:         {guard: ByToken},
+	OpOpenStaging:   {guard: ByToken, since: Format6},
+	OpAbortStaging:  {guard: ByToken, since: Format6},
 	OpRevoke:        {guard: ByToken},
 	OpUninvite:      {guard: ByToken},
 	OpFormat:        {guard: ByToken},
@@ -67,11 +69,14 @@ var gates = map[Op]gate{
 
 // Guard is zero for a kind of request that has no gate. A fetch from an origin is the box's own, and an abort changes nothing.
 func (c Command) Guard() Guard {
-	if c.IsFetch() || c.Condition.Absent && c.Condition.Present {
+	if c.IsFetch() || c.isAbort() {
 		return Unguarded
 	}
 	return gates[c.Op].guard
 }
+
+// isAbort reports whether a request has the condition that can never hold.
+func (c Command) isAbort() bool { return c.Condition.Absent && c.Condition.Present }
 
 // TakesFence reports whether a format tests the request's Fence.
 func (c Command) TakesFence(f Format) bool {

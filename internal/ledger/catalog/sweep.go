@@ -121,15 +121,19 @@ func firstDue(v *tables.View, nowMs int64) (found string) {
 
 // NeedsSweep reports whether an OpSweep would have anything to do.
 func (c *Catalog) NeedsSweep() (needs bool) {
-	isHeld := c.ErasuresFrozen() || c.Alarm() != "" || c.mirror().summary.awaitsFirstAttestation()
+	isFrozen := c.ErasuresFrozen()
+	hasAlarm := c.Alarm() != ""
+	isHeld := isFrozen || hasAlarm || c.mirror().summary.awaitsFirstAttestation()
 	c.store.View(func(v *tables.View) {
 		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, mirrorOf(v).summary.Time.ElapsedMs) != ""
+		needs = needs || !hasAlarm && stagingsNeedSweep(v, isFrozen)
 	})
 	return needs || c.mirror().summary.Ungrouped != 0
 }
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.
 func (s *step) sweep() {
+	s.sweepStagings()
 	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.erasuresFrozen() || s.awaitsFirstAttestation() {
 		return
 	}

@@ -16,13 +16,16 @@ func (s *step) linkUnclaimed() {
 	})
 	for _, v := range unclaimed {
 		file, _ := get[object.Record](&s.View, records, numberKey(v))
-		if file.Upload.IsEncoded() {
-			continue
+		if !file.Upload.IsEncoded() {
+			s.linkInLostFound(file)
 		}
-		link := s.linkTo(file, Command{Record: file})
-		link.Name = object.LostFoundName(string(file.Name), v, file.Upload)
-		link.Encoded = object.Encoded{}
-		s.link(link, object.Record{}, object.Record{})
-		s.countLinks(object.LostFound, 1)
 	}
+}
+
+func (s *step) linkInLostFound(file object.Record) {
+	link := s.linkTo(file, Command{Record: file})
+	link.Name = object.LostFoundName(string(file.Name), file.Version, file.Upload)
+	link.Encoded = object.Encoded{}
+	s.link(link, object.Record{}, object.Record{})
+	s.countLinks(object.LostFound, 1)
 }

@@ -82,6 +82,7 @@ func (s *step) changeVoters(c Command) {
 		s.Dated = false
 		if s.Format >= Format5 {
 			s.linkUnclaimed()
+			s.endStagingsInDoubt()
 		}
 		if !set.Forming {
 			s.Origin = cmp.Or(s.Origin, c.Seat.ID) // a recovery founds a new epoch of the same ledger
