@@ -32,7 +32,7 @@ type wantedCopy struct {
 	whereabouts
 }
 
-// A fetching is the conditions on which some copies are fetched. Only those that are paced need a holding, and a time until which they may begin.
+// A fetching is the conditions on which some copies are fetched. Those of a pass have its holding, and if paced a time until which they may begin.
 type fetching struct {
 	termsOf    termsFunc
 	holding    *holding
@@ -42,7 +42,9 @@ type fetching struct {
 // fetchCopyset fetches the versions of a copyset that the floor lacks: all that are urgent, and then some that are paced. The smallest go first.
 func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Copyset, termsOf termsFunc) (failure error) {
 	isHere := func(f object.FloorFile) bool { return rp.cfg.Floor.Has(brief(f)) }
-	lacking := slices.DeleteFunc(rp.contents(set.ID), isHere)
+	all := rp.contents(set.ID)
+	lacking := slices.DeleteFunc(slices.Clone(all), isHere)
+	toHalf := bytesToHalf(all, lacking)
 	slices.SortStableFunc(lacking, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
 	defer func() { rp.noteLacking(h, len(slices.DeleteFunc(rp.contents(set.ID), isHere))) }()
 	var paced []wantedCopy
@@ -54,13 +56,17 @@ func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Cop
 		var urgent []wantedCopy
 		for _, c := range rp.locate(ctx, rp.recordsOf(batch)) {
 			t, _ := termsOf(c.have)
+			if t.isUrgent() && len(c.have) > 0 && toHalf > 0 {
+				rp.addToHalf(h, toHalf)
+				toHalf = 0
+			}
 			if t.isUrgent() || len(c.have) == 0 {
 				urgent = append(urgent, c)
 			} else {
 				paced = append(paced, c)
 			}
 		}
-		failure = worse(failure, rp.fetchEach(ctx, urgent, fetching{termsOf: termsOf}))
+		failure = worse(failure, rp.fetchEach(ctx, urgent, fetching{termsOf: termsOf, holding: h}))
 		if errors.Is(failure, errUnwanted) {
 			return failure
 		}
@@ -87,6 +93,12 @@ func (rp *Repairer) locate(ctx context.Context, records []object.Record) (copies
 		copies = append(copies, wantedCopy{Record: rec, whereabouts: sources[rec.Version]})
 	}
 	return copies
+}
+
+func (rp *Repairer) addToHalf(h *holding, bytes int64) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h.bytesToHalf = max(0, h.bytesToHalf+bytes)
 }
 
 // noteLacking also tells the co-holders at once when a holder has caught up.
@@ -124,6 +136,9 @@ func (rp *Repairer) fetchEach(ctx context.Context, wanted []wantedCopy, f fetchi
 		}
 		copies.Go(func() error {
 			errs[i] = rp.fetchCopy(ctx, c.Record, source{from: c.have, pull: rp.unpack(c.Record, p), intent: p.Intent}, t)
+			if errs[i] == nil && f.holding != nil {
+				rp.addToHalf(f.holding, -c.Size)
+			}
 			return nil
 		})
 	}

@@ -26,9 +26,17 @@ type holding struct {
 	// hasGivenUp and hasVacated are for the planner to hear: a holder can't store its copies, or a former holder has none left.
 	hasGivenUp, hasVacated bool
 
-	// complaint is for the planner too, and progress is as of when the holding last got anywhere.
+	// hasResigned is set from when the box reports that it gives the copyset up until it is next made a holder.
+	hasResigned bool
+
+	// complaint is for the planner too.
 	complaint complaint
-	progress  progress
+	// progress is as of when the holding last got anywhere, and shortProgress as of when it last did so at speed.
+	progress, shortProgress progress
+	// bytesToHalf is how much more a pass must fetch to have half of the copyset. It is set only if copies are short.
+	bytesToHalf int64
+	// isSlow says that the pass has long been short of that, while little has come.
+	isSlow bool
 
 	// due is when the next pass should begin, or zero if the holding is at rest.
 	due    time.Time
@@ -115,6 +123,7 @@ func (rp *Repairer) holdLocked(set object.Copyset) *holding {
 			h.letGoAfter = h.changed.Add(custody.SteadyTime)
 		}
 		h.hasGivenUp = false
+		h.hasResigned = h.hasResigned && !rp.isHolderOf(set)
 		h.hasVacated = false
 		h.wasPaced = false
 		h.failures = 0

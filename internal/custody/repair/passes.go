@@ -138,6 +138,9 @@ func (rp *Repairer) endPass(h *holding, err error) {
 	defer wake(rp.passWake)
 	rp.passes--
 	h.isBusy = false
+	h.bytesToHalf = 0
+	h.isSlow = false
+	h.shortProgress = progress{}
 	h.diskFailures++
 	if !errors.Is(err, errNotStored) {
 		h.diskFailures = 0

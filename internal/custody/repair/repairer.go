@@ -112,6 +112,8 @@ type Repairer struct {
 	passes    int // under way
 	// wasInMinority is when the box last seemed to be on the small side of a cut.
 	wasInMinority time.Time
+	// foundThin is when its own link last seemed to hold a repair up.
+	foundThin time.Time
 	// hadLeader is when this box last had one, or else its start.
 	hadLeader time.Time
 	// paidAt is when the copies that have begun at each pace will have been paid for.

@@ -101,6 +101,7 @@ func (rp *Repairer) report() report {
 	recorded := rp.cfg.Ledger.SilentBoxes()
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
+	rp.noteSlowLocked()
 	for id, h := range rp.holdings {
 		if r.size() >= maxCopysetsListed || !rp.isNamedIn(h.set) {
 			continue
@@ -108,6 +109,7 @@ func (rp *Repairer) report() report {
 		isHolder := rp.isHolderOf(h.set)
 		if isHolder && (h.hasGivenUp || rp.hasStalledLocked(h, recorded)) {
 			r.GivenUp[id] = h.set.ChangedAt
+			h.hasResigned = true
 		} else if h.hasVacated && !isHolder {
 			r.Vacated[id] = h.set.ChangedAt
 		}

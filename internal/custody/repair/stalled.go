@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -17,6 +18,12 @@ const (
 	// A holder gives up once it has lacked copies for stalledFor, if in that time all its transfers brought less than slowestBytesPerS.
 	stalledFor       = time.Minute
 	slowestBytesPerS = 16_000
+	// While a copyset is short of copies and its holder lacks most of it, that is shortStalledFor and shortSlowestBytesPerS.
+	// So the floor waits for no thin link, and a successor fetches at most twice what was left. That needs a sign, within
+	// stalledFor, that the thin link is this box's own. Only a copyset's first shortStalledFormers holders are in such a hurry.
+	shortStalledFor       = 15 * time.Second
+	shortSlowestBytesPerS = spareBytesPerS
+	shortStalledFormers   = 2
 	// leastProgressBytes is what even the smallest copy counts for.
 	leastProgressBytes = 4000
 	// maxStalledFormers ends that. When so many have had a copyset, the thin link is probably the source's.
@@ -31,16 +38,65 @@ type progress struct {
 	bytes int64
 }
 
+// isBelow reports whether transfers have brought less than a rate for a whole window in which a holding was waiting.
+// It begins a new window when they have brought enough, or the holding has changed or is not waiting.
+func (p *progress) isBelow(bytesPerS int64, window time.Duration, now progress, isWaiting bool, changed time.Time) bool {
+	hasMoved := now.bytes-p.bytes >= bytesPerS*int64(window/time.Second)
+	if !isWaiting || hasMoved || p.at.Before(changed) {
+		*p = now
+	}
+	return now.at.Sub(p.at) >= window
+}
+
 // hasStalledLocked reports whether another box would probably be quicker. It wouldn't, if what is lacking can't be found at all.
 func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bool {
 	now := progress{at: time.Now(), bytes: rp.arrived.bytes.Load()}
 	isOnlyCutOffFromHere := func(box roster.Box) bool { return rp.coHolders[box].silent() && !slices.Contains(recordedSilent, box) }
-	isWaiting := h.isBusy || slices.ContainsFunc(h.set.Names(), isOnlyCutOffFromHere)
-	hasMoved := now.bytes-h.progress.bytes >= slowestBytesPerS*int64(stalledFor/time.Second)
-	if h.lacks == 0 || !isWaiting || hasMoved || h.progress.at.Before(h.changed) {
-		h.progress = now
+	isWaiting := h.lacks > 0 && (h.isBusy || slices.ContainsFunc(h.set.Names(), isOnlyCutOffFromHere))
+	isStuck := h.progress.isBelow(slowestBytesPerS, stalledFor, now, isWaiting, h.changed)
+	isHeldUp := h.isSlow && time.Since(rp.foundThin) < stalledFor
+	return isStuck && len(h.set.Former) < maxStalledFormers || isHeldUp && len(h.set.Former) < shortStalledFormers
+}
+
+// noteSlowLocked finds the holdings that are short and slow. If they have sources in more sites than
+// one copyset has, the thin link is taken to be this box's. If it were a source's, a successor would only add to its load.
+func (rp *Repairer) noteSlowLocked() {
+	now := progress{at: time.Now(), bytes: rp.arrived.bytes.Load()}
+	var sites []roster.Site
+	for _, h := range rp.unsettled {
+		h.isSlow = h.shortProgress.isBelow(shortSlowestBytesPerS, shortStalledFor, now, h.bytesToHalf > 0, h.changed)
+		if !h.isSlow {
+			continue
+		}
+		for _, m := range rp.answeringLocked(h.set.Holders) {
+			if m.Box != rp.self.Box && !slices.Contains(sites, m.Site) {
+				sites = append(sites, m.Site)
+			}
+		}
 	}
-	return now.at.Sub(h.progress.at) >= stalledFor && len(h.set.Former) < maxStalledFormers
+	if len(sites) >= custody.FloorBoxes {
+		rp.foundThin = now.at
+	}
+}
+
+// bytesToHalf is how much must be fetched before half of a copyset is here.
+func bytesToHalf(all, lacking []object.FloorFile) (bytes int64) {
+	for _, f := range lacking {
+		bytes += f.Size
+	}
+	bytes *= 2
+	for _, f := range all {
+		bytes -= f.Size
+	}
+	return bytes / 2
+}
+
+// isRidOf reports whether this box has asked to be rid of a copyset, and is no longer its holder.
+func (rp *Repairer) isRidOf(id object.CopysetID) bool {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	h := rp.holdings[id]
+	return h != nil && h.hasResigned && !rp.isHolderOf(h.set) && !h.standingIn.isAsked()
 }
 
 // A complaint names a holder that says that it lacks nothing, or has had its time to fetch, and a version that it did not vouch for.

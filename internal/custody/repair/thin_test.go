@@ -167,3 +167,49 @@ func TestLastCopiesDoNotQueueBehindSeveralSlowStandIns(t *testing.T) {
 		}
 	})
 }
+
+// A venue's full uplink leaves a refill about 200 kB/s: far more than a stall, and far too little for the floor to wait for.
+func TestTheFloorIsWholeInTimeThoughAWipedBoxsLinkIsFull(t *testing.T) {
+	for name, c := range map[string]struct{ versions, bytes int }{
+		"many clips": {versions: 60, bytes: clipBytes},
+		"two films":  {versions: 1, bytes: 60 * clipBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+				records := publishOn(t, n, c.versions, c.bytes, "s0-0", "s1-0", "s2-0")
+				records = append(records, publishOn(t, n, c.versions, c.bytes, "s0-0", "s2-0", "s3-0")...)
+				link := n.Throttle("s2-0", 200_000)
+				n.Wipe("s2-0")
+				time.Sleep(deadline)
+				for _, rec := range records {
+					n.ExpectFloor(rec)
+				}
+				carried := link.Carried()
+				time.Sleep(deadline)
+				if more := link.Carried() - carried; more > 0 {
+					t.Errorf("the link carried %d more bytes, for copies that had been given up", more)
+				}
+			})
+		})
+	}
+}
+
+func TestAHolderOnAThinLinkKeepsACopysetOfWhichItLacksLittle(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		publish := func(clips int) []object.Record {
+			return append(publishOn(t, n, clips, clipBytes, "s0-0", "s1-0", "s2-0"), publishOn(t, n, clips, clipBytes, "s0-0", "s2-0", "s3-0")...)
+		}
+		publish(20)
+		backup := n.Back("s2-0")
+		records := publish(8)
+		link := n.Throttle("s2-0", 100_000)
+		n.Restore("s2-0", backup)
+		time.Sleep(2 * deadline)
+		for _, rec := range records {
+			if !slices.Contains(n.Holding(rec), "s2-0") {
+				t.Fatalf("version %d has moved to %v", rec.Version, n.Holding(rec))
+			}
+		}
+		expectCarriedOnce(t, link, len(records))
+	})
+}

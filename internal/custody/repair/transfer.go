@@ -53,15 +53,16 @@ func (t transfer) isAlive() bool {
 	return t.own.isWithin(transferSilence) || isQueued
 }
 
-// beginTransfer wraps w for a Pull. The context lasts while bytes come and the version is not erased. The caller must end it.
+// beginTransfer wraps w for a Pull. The context lasts while bytes come and the version is not erased, nor given up
+// to another box, which may need the source's link. The caller must end it.
 func (rp *Repairer) beginTransfer(v object.Version, w io.Writer) (ctx context.Context, watched io.Writer, end func()) {
 	t := transfer{w: w, own: new(arrival), all: &rp.arrived}
 	t.own.note()
 	ctx, end = context.WithCancel(rp.life)
 	go func() {
 		for sleep.For(ctx, transferCheckInterval) {
-			_, _, gone := rp.lookup(v)
-			if gone || !t.isAlive() {
+			rec, _, gone := rp.lookup(v)
+			if gone || !t.isAlive() || rp.isRidOf(rec.Copyset) {
 				end()
 			}
 		}
