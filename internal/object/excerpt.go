@@ -33,6 +33,11 @@ type Topic struct {
 	Version Version `cbor:"3,keyasint,omitempty"`
 	// Others are the names in the same bucket that the request has looked at too, in order.
 	Others []Name `cbor:"4,keyasint,omitempty"`
+
+	// No request sets these. IsForTerms asks for the terms that many topics share, and
+	// ChangedAfter for the names that have changed since a position.
+	IsForTerms   bool    `cbor:"5,keyasint,omitempty"`
+	ChangedAfter Version `cbor:"6,keyasint,omitempty"`
 }
 
 // Names lists all of a topic's.
@@ -114,6 +119,8 @@ type Excerpt struct {
 	Staged []Record `cbor:"5,keyasint,omitempty"`
 	// Spans lead back from AsOf to the asker's history span. They show which ledger this is of.
 	Spans []HistorySpan `cbor:"6,keyasint,omitempty"`
+	// Changed has the slot of every name that has gained or lost a version since the topic's ChangedAfter, if that is known.
+	Changed SlotList `cbor:"7,keyasint,omitempty"`
 
 	// The box that has received an excerpt sets the rest. IsOurs is whether it follows that box's
 	// own history, with no recovery in between, and IsUnchanged whether that box's catalogue said the same.

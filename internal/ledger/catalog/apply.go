@@ -23,6 +23,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		before := c.mirror()
 		s := step{Summary: before.summary, newest: c.newest, versions: &c.versions, buckets: before.buckets, members: before.members}
 		s.changes = c.changes[:0]
+		s.touched = c.touchedAfter(before)
 		c.update(func(edit *tables.Edit) {
 			s.Edit = edit
 			c.cutter.begin(edit)
@@ -38,7 +39,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				s.writeOffErased(commands[i].Op, s.changes[firstChange:])
 				c.cutter.follow(e, edit, &s.Summary)
 			}
-			after := &mirror{summary: s.Summary, members: s.members, buckets: s.buckets}
+			after := &mirror{summary: s.Summary, members: s.members, buckets: s.buckets, touched: s.touched}
 			if len(s.enrolled) > 0 || s.venuesChanged {
 				after.members = s.membersAfter()
 				s.changes = append(s.changes, Change{Roster: true})
@@ -82,6 +83,7 @@ type step struct {
 	buckets  *bucketIndex
 	members  *membership // before the first of the entries
 	changes  []Change
+	touched  *touched
 	// lacksTags is set once the settings are known to have no version's tags.
 	lacksTags     bool
 	enrolled      []enrolment // those that have changed, in order

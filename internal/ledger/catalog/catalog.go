@@ -130,6 +130,7 @@ type Catalog struct {
 
 	// hasUntoldErasure is set from before an edit with an erasure is visible until Apply has told of it.
 	hasUntoldErasure atomic.Bool
+	tracksChanges    atomic.Bool
 
 	// Each command and change is a kilobyte, so Apply uses the same room again.
 	commands []Command

@@ -21,7 +21,9 @@ const (
 // position. Its Spans lead back to the history span that has an ID, if they can.
 func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt {
 	x := &object.Excerpt{Topic: topic}
+	var changes *touched
 	c.store.View(func(v *tables.View) {
+		changes = mirrorOf(v).touched
 		x.AsOf = mirrorOf(v).summary.Mark.Position
 		x.Terms = termsOf(v, topic)
 		x.Spans = spansBackTo(v, historyID)
@@ -44,6 +46,9 @@ func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt 
 			x.Staged = appendStaged(x.Staged, v, &x.Numbered)
 		}
 	})
+	if topic.ChangedAfter != 0 {
+		x.Changed = changes.after(topic.ChangedAfter)
+	}
 	return x
 }
 

@@ -12,6 +12,8 @@ type mirror struct {
 	summary Summary
 	members *membership
 	buckets *bucketIndex
+	// touched is nil unless it is kept. The mirrors between two loads share one, which does change.
+	touched *touched
 }
 
 func mirrorOf(v *tables.View) *mirror { return v.Mirror.(*mirror) }

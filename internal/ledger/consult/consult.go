@@ -7,10 +7,12 @@
 //
 //	consult.go  this box's own excerpts
 //	share.go    answers, as they are signed, merged and passed down
+//	crowd.go    what vouches for unchanged names when they are too many to ask about
 //	told.go     those that had news, which the box never goes back from
 //	facts.go    what counts as news, and as going back
 //	file.go     how they outlast a restart
 //	upgrade.go  what stands in for them beside the build of format 5
+//	loans.go    what that build had been told before its upgrade
 package consult
 
 import (
@@ -76,6 +78,7 @@ type Catalog interface {
 	Summary() catalog.Summary
 	Excerpt(topic object.Topic, historyID uint64) *object.Excerpt
 	Terms(object.Topic) object.Terms
+	KnowsChangesAfter(object.Version) bool
 	digestCatalog
 }
 
@@ -83,9 +86,9 @@ type Catalog interface {
 type Service struct {
 	Config
 	sharing
-	own, first places
-	toAsk      chan errand
-	told       *told
+	own, first, ownTerms places
+	toAsk                chan errand
+	told                 *told
 	// foreseen is replaced, and never changed. It is nil while the box has no excerpt.
 	foreseen atomic.Pointer[[]object.HistorySpan]
 	// lostTrackAt is the start at which the file was found damaged, until that has been made up for.
@@ -94,6 +97,11 @@ type Service struct {
 	mu     sync.Mutex
 	topics *lru.LRU[string, *wanted]
 	tokens wanted
+	// crowded is when a topic last found no place. changing is the question that keeps changed up to date from then on.
+	crowded  time.Time
+	changing wanted
+	// changed is replaced, and never changed. It may be nil.
+	changed *changes
 	// answered is when a trusted box last signed an answer that came here.
 	answered time.Time
 	// furthest is the highest position of any excerpt that the box has, and lastWanted the last call of Excerpt that asked.
@@ -124,7 +132,8 @@ type errand struct {
 // New makes a Service, and registers its handler.
 func New(c Config) *Service {
 	s := &Service{Config: c, own: make(places, maxQuestions), first: make(places, maxFirst), told: newTold()}
-	s.toAsk = make(chan errand, maxQuestions+maxFirst+1)
+	s.ownTerms = make(places, maxOfTerms)
+	s.toAsk = make(chan errand, maxQuestions+maxFirst+maxOfTerms+2)
 	s.topics, _ = lru.NewLRU[string, *wanted](maxTopics, nil) // fails only for a size below one
 	s.sharing.init()
 	if err := s.load(); err != nil {
@@ -143,7 +152,17 @@ func (s *Service) Excerpt(topic object.Topic, urgency object.Urgency) *object.Ex
 	if urgency == object.AskNever && s.foreseen.Load() == nil || checkTopic(topic) != nil {
 		return nil
 	}
+	var unchanged *object.Excerpt
+	if urgency != object.AskNever && s.Overruling(topic, nil) == 0 {
+		unchanged = s.vouched(topic)
+	}
+	if unchanged != nil && urgency == object.AskIfLasts {
+		urgency = object.AskNever // the places are for reads that this doesn't answer
+	}
 	last := s.want(topic, urgency)
+	if unchanged != nil && (last == nil || !time.Now().Before(last.Until)) {
+		return unchanged
+	}
 	if last != nil && s.Overruling(topic, last) == 0 {
 		return last
 	}
@@ -169,7 +188,7 @@ func (s *Service) want(topic object.Topic, urgency object.Urgency) *object.Excer
 		s.topics.Add(key, about)
 	}
 	if urgency != object.AskNever {
-		s.askIfDueLocked(about, key, urgency)
+		s.askIfDueLocked(about, key, topic.IsForTerms, urgency)
 	}
 	if about.needs > s.told.synced.Load() {
 		return nil
@@ -177,7 +196,7 @@ func (s *Service) want(topic object.Topic, urgency object.Urgency) *object.Excer
 	return about.excerpt
 }
 
-func (s *Service) askIfDueLocked(about *wanted, key string, urgency object.Urgency) {
+func (s *Service) askIfDueLocked(about *wanted, key string, isForTerms bool, urgency object.Urgency) {
 	now := time.Now()
 	s.lastWanted = now
 	if now.Sub(about.due) > excerptLife {
@@ -194,6 +213,9 @@ func (s *Service) askIfDueLocked(about *wanted, key string, urgency object.Urgen
 		return
 	}
 	place := s.own
+	if isForTerms {
+		place = s.ownTerms
+	}
 	hasPlace := place.take()
 	if !hasPlace && urgency == object.AskFirst {
 		place = s.first
@@ -203,7 +225,8 @@ func (s *Service) askIfDueLocked(about *wanted, key string, urgency object.Urgen
 		topic, _ := wire.Decode[object.Topic]([]byte(key)) // the request's strings are in a buffer that will be reused
 		s.sendLocked(errand{question: question{Topic: topic, Least: least}, about: about, place: place})
 	}
-	if !hasPlace || now.Sub(about.failed) < excerptLife {
+	if !hasPlace || now.Sub(about.failed) < excerptLife { // its question may have found none further up
+		s.crowded = now
 		s.askForTokensLocked()
 	}
 }
@@ -216,7 +239,7 @@ func (s *Service) askForTokensLocked() {
 
 func (s *Service) sendLocked(e errand) {
 	e.about.asking = make(chan struct{})
-	s.toAsk <- e // it has room for as many as there are places, and for the tokens
+	s.toAsk <- e // it has room for as many as there are places, and for the tokens and the changes
 }
 
 // Revoked lists the tokens that a trusted box has lately said are revoked. If none has, it gives
@@ -297,6 +320,7 @@ func (s *Service) Review(head object.Version) {
 		s.topics.Purge()
 		s.forgetAnswers()
 		s.foreseen.Store(nil)
+		s.changed = nil
 		s.furthest = 0
 	}
 }
@@ -321,6 +345,8 @@ func (s *Service) ask(ctx context.Context, e errand) {
 	q := e.question
 	if e.place != nil {
 		defer e.place.leave(began)
+	}
+	if e.about != &s.tokens {
 		q.HistoryID = s.Catalog.Summary().HistorySpan.ID
 	}
 	s.mu.Lock()
@@ -330,7 +356,7 @@ func (s *Service) ask(ctx context.Context, e errand) {
 	got, err := s.obtain(ctx, q, nil)
 	var h heard
 	switch {
-	case err != nil && s.Catalog.Summary().Format < catalog.Format6:
+	case err != nil && !q.isForCrowd() && s.Catalog.Summary().Format < catalog.Format6:
 		h = s.askOlderBuild(ctx, q.Topic)
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
 	case err == nil && got.excerpt.AsOf >= least:
@@ -352,11 +378,14 @@ func (s *Service) compare(got *shared) heard {
 	x := *got.excerpt
 	x.Entries = slices.Clone(x.Entries)
 	x.Staged = slices.Clone(x.Staged)
-	own := s.Catalog.Excerpt(x.Topic, 0)
 	x.Until = got.signed.Add(excerptLife)
-	x.IsUnchanged = x.ReadsAlike(own)
 	x.IsOurs = isInSameHistory(&x, s.Catalog.Summary().Here())
 	h := heard{signed: got.signed, excerpt: &x}
+	if x.Topic.ChangedAfter != 0 {
+		return h
+	}
+	own := s.Catalog.Excerpt(x.Topic, 0)
+	x.IsUnchanged = x.ReadsAlike(own)
 	if !x.IsOurs || x.AsOf <= own.AsOf {
 		return h
 	}
@@ -382,6 +411,7 @@ func isInSameHistory(x *object.Excerpt, here catalog.Place) bool {
 
 // note records how a question ended.
 func (s *Service) note(e errand, h heard, began time.Time) {
+	position := s.Catalog.Position()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	about := e.about
@@ -402,6 +432,9 @@ func (s *Service) note(e errand, h heard, began time.Time) {
 	about.excerpt = x
 	about.needs = h.needs
 	s.foreseeLocked(x)
+	if about == &s.changing {
+		s.noteChangesLocked(x, position)
+	}
 }
 
 func (s *Service) foreseeLocked(x *object.Excerpt) {

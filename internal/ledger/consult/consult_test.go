@@ -32,6 +32,8 @@ func (c *shelf) Bucket(name string) object.Bucket  { return c.buckets[name] }
 func (c *shelf) Buckets() map[string]object.Bucket { return c.buckets }
 func (c *shelf) Settings(string) map[string][]byte { return nil }
 
+func (c *shelf) KnowsChangesAfter(object.Version) bool { return false }
+
 func (c *shelf) Summary() (s catalog.Summary) {
 	s.Format = catalog.Format5
 	s.Mark.Position = c.position

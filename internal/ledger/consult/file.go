@@ -62,7 +62,9 @@ func (s *Service) load() error {
 		k.Excerpt.Terms = k.terms.terms
 		k.Excerpt.IsOurs = true
 		s.told.addLocked(k) // nothing else runs yet
-		s.foreseeLocked(k.Excerpt)
+		if !k.LacksTerms {
+			s.foreseeLocked(k.Excerpt)
+		}
 	}
 	s.told.synced.Store(s.told.serial)
 	s.told.wakeWriter()

@@ -25,6 +25,9 @@ const (
 	questionGap  = 250 * time.Millisecond
 	// maxFirst places, for 32 more a second, are kept from a crowd of names that are made up.
 	maxFirst = 8
+	// maxOfTerms and maxOfChanges are kept for the two questions of a crowd, at each box on their way.
+	maxOfTerms   = 8
+	maxOfChanges = 4
 	// maxSigning places bound a trusted box to 256 excerpts a second, however many children ask.
 	maxSigning = 64
 	// maxShared answers are more than a box can sign or be sent in shareLife.
@@ -56,6 +59,8 @@ var tokensQuestion = question{Topic: object.Topic{Name: "-/"}}
 func (q question) key() string {
 	return string(wire.Encode(question{Topic: q.Topic, HistoryID: q.HistoryID}))
 }
+
+func (q question) isForCrowd() bool { return q.Topic.IsForTerms || q.Topic.ChangedAfter != 0 }
 
 type answer struct {
 	// Excerpt and Terms are encoded. Seal covers the first, and the hash of the second.
@@ -113,9 +118,9 @@ type termsKey struct {
 
 // sharing is the part of a Service that has answers.
 type sharing struct {
-	passedOn, signing places
-	terms             *lru.Cache[object.Hash, *knownTerms]
-	lastTerms         *lru.Cache[termsKey, object.Hash]
+	passedOn, signing, ofTerms, ofChanges places
+	terms                                 *lru.Cache[object.Hash, *knownTerms]
+	lastTerms                             *lru.Cache[termsKey, object.Hash]
 
 	answersMu sync.Mutex
 	answers   *simplelru.LRU[string, *shared]
@@ -124,6 +129,8 @@ type sharing struct {
 func (s *sharing) init() {
 	s.passedOn = make(places, maxQuestions)
 	s.signing = make(places, maxSigning)
+	s.ofTerms = make(places, maxOfTerms)
+	s.ofChanges = make(places, maxOfChanges)
 	// These fail only for a size below one.
 	s.terms, _ = lru.New[object.Hash, *knownTerms](maxTerms)
 	s.lastTerms, _ = lru.New[termsKey, object.Hash](maxTerms)
@@ -134,6 +141,14 @@ func (s *sharing) forgetAnswers() {
 	s.answersMu.Lock()
 	defer s.answersMu.Unlock()
 	s.answers.Purge()
+}
+
+func (s *sharing) forgetAnswer(key string, spent *shared) {
+	s.answersMu.Lock()
+	defer s.answersMu.Unlock()
+	if present, _ := s.answers.Peek(key); present == spent {
+		s.answers.Remove(key)
+	}
 }
 
 // checkTopic bounds what a question costs.
@@ -171,9 +186,16 @@ func (s *Service) answer(ctx context.Context, _ roster.Member, q question) (answ
 func (s *Service) obtain(ctx context.Context, q question, toParent places) (*shared, error) {
 	needed := toParent
 	get := s.askParent
-	if s.IsCurrent() {
+	if s.IsCurrent() && (q.Topic.ChangedAfter == 0 || s.Catalog.KnowsChangesAfter(q.Topic.ChangedAfter)) {
 		needed = s.signing
 		get = s.sign
+	}
+	switch {
+	case needed == nil:
+	case q.Topic.ChangedAfter != 0:
+		needed = s.ofChanges
+	case q.Topic.IsForTerms:
+		needed = s.ofTerms
 	}
 	key := q.key()
 	if key == tokensQuestion.key() {
@@ -198,6 +220,9 @@ func (s *Service) obtain(ctx context.Context, q question, toParent places) (*sha
 		}
 		got.err = get(ctx, q, got)
 		close(got.done)
+		if q.Topic.ChangedAfter != 0 { // it is large, and soon nobody asks the same
+			time.AfterFunc(shareLife, func() { s.forgetAnswer(key, got) })
+		}
 	}
 	select {
 	case <-got.done:

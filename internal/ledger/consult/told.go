@@ -29,6 +29,8 @@ type kept struct {
 	Excerpt   *object.Excerpt `cbor:"1,keyasint"`
 	TermsHash object.Hash     `cbor:"2,keyasint"`
 	Facts     []fact          `cbor:"3,keyasint"`
+	// LacksTerms is set for a loan, which can overrule a read, and can't answer one.
+	LacksTerms bool `cbor:"4,keyasint,omitempty"`
 
 	terms *knownTerms
 	// serial is its place in the order of writing, and uses counts the facts that it is still the last word on.
@@ -206,7 +208,7 @@ func (t *told) covering(topic object.Topic, beyond object.Version) (found []*obj
 	}
 	for _, f := range append([]fact{topicFact(topic)}, factsLookedUp(topic)...) {
 		k := t.about(f, beyond)
-		if k == nil || k.serial > t.synced.Load() {
+		if k == nil || k.LacksTerms || k.serial > t.synced.Load() {
 			continue
 		}
 		if x := k.Excerpt.CutTo(topic); x != nil {
