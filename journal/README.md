@@ -48,6 +48,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
 - [last-hop](last-hop.md): riders' sockets, idle connections without goroutines, and a line served from both ends
 - [one-resolution](one-resolution.md): one view for each request, and signed excerpts in place of loans
+- [what-the-second-run-broke](what-the-second-run-broke.md): three broken promises among 4,000 boxes, and why a holder on a thin link gives a copyset up
 - [what-a-box-was-told](what-a-box-was-told.md): a late box syncs the excerpts that have news, and never goes back from them
 - [cost-of-a-read](cost-of-a-read.md): ready answers, the memory cache, and the distance to the roofline
 - [fewer-messages](fewer-messages.md): unread orders, pushed batches, and dials that nobody awaits

@@ -48,3 +48,17 @@ Four had changed: a closed bucket, a deletion, a new host name and a new version
 If any newer fact overruled a read, two URLs of a busy name could starve each other. So a read need only get as far as the first news that it met.
 A test of the room for 8,000 names first made a sync for each, which took minutes on a shared disk. Two soaks that ran beside it failed on an origin's fetch, as every publish took 3 to 17 s.
 On real boxes a name that was never published was held for 14 s, since each resolution began its 9 s again. They now share them.
+
+## Crowds and upgrades, again
+That cost was a weaker promise than `3984dbec`'s, and so was the refusal of everything by a box that was upgraded with loans.
+
+**A crowd.** To serve a crowded read unchecked is a wrong answer, so the check had to get cheaper. A trusted box notes when each of 262,144 slots of names last changed, at the one place where the table of names is written, so erasures count too.
+A crowded box asks for the slots that have changed since its position, and then for those since the last answer. With one excerpt of each bucket's terms, that vouches for every other name. Both questions have places of their own, and neighbours share the answers.
+With 1,200 names in demand, of which up to 90 had changed, about 630 reads were refused in each round, and now none is.
+Questions of 256 names each were not built: no two boxes could share one, so a stadium would still be crowded out.
+
+A read is still refused, if crowded out, where no list can vouch for it: in mid-upgrade, across a recovery, in a bucket that has new terms or a new release, when the name shares a slot with a changed one,
+after about 60,000 names have changed, or when every trusted box above has restarted since the late box's position.
+
+**An upgrade.** The box now reads its loans' names and versions, which overrule its catalogue as any excerpt does, and serves every other name. A lent name is refused until an excerpt comes, since a loan has only a digest of its terms.
+If a loan is missing or damaged it refuses everything, as `3984dbec` did.

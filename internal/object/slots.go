@@ -2,7 +2,6 @@ package object
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"iter"
 )
 
@@ -15,10 +14,8 @@ const (
 
 // NameSlot is the same on every box.
 func NameSlot(name Name) int {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(name)) // it can't fail
-	sum := hash.Sum64()
-	return int((sum ^ sum>>32) % NameSlots)
+	sum := Sum([]byte(name))
+	return int(binary.BigEndian.Uint32(sum[:]) % NameSlots)
 }
 
 // A SlotList has some slots in order, each as its distance from the one before, and then NameSlots. So only one that says nothing is empty.
