@@ -20,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/custody/keep"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/frontend/floating"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/ledger"
@@ -67,6 +68,7 @@ type box struct {
 	origins         *origin.Reader
 	services        *service.Services
 	directory       *steer.Directory
+	floats          *floating.Holder
 
 	keyring   *access.Keyring
 	gate      *private.Gate

@@ -108,6 +108,8 @@ func (b *box) health() diagnosis.Health {
 		Certified:      b.ports.certificates.Certified(),
 		Host:           b.riderAddress().Host(),
 		Steered:        b.steered(),
+		Floats:         b.floats.Held(),
+		FloatFault:     b.floats.Fault(),
 		Expected:       b.expected.Share(),
 		LostFoundBytes: lostFound,
 	}

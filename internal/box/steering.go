@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/frontend/floating"
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
@@ -18,11 +19,21 @@ import (
 
 // wireSteering lets riders find the boxes that are ready.
 func (b *box) wireSteering() error {
+	isForRiders := func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() }
+	web, _ := netip.ParseAddrPort(b.ports.web.Addr().String()) // a TCP listener's always parses
+	b.floats = floating.New(floating.Config{
+		Net:    b.mesh,
+		Roster: b.ledger.Roster,
+		Ready:  isForRiders,
+		Link:   floating.ThisHost{Listening: web.Addr().Unmap()},
+		Log:    b.log,
+	})
+	b.addAt(roles, "floating addresses", b.floats.Run)
 	b.directory = steer.New(steer.Config{
 		Net:     b.mesh,
 		Roster:  b.ledger.Roster,
 		Address: b.riderAddress,
-		Ready:   func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() },
+		Ready:   isForRiders,
 	})
 	b.add("forward", b.watchForward)
 	if b.ports.dns == nil {
@@ -81,6 +92,10 @@ func (c Config) checkDNS() error {
 func (b *box) riderAddress() steer.Address {
 	address := b.cfg.riderAddress(b.ports.web.Addr().String(), b.addressForRiders())
 	address.Certified = b.ports.certificates.Certified()
+	address.Floats = b.floats.Held()
+	if spare := len(address.Floats) - steer.MaxIPs; spare > 0 { // from the middle, so that neither family is left out
+		address.Floats = slices.Delete(address.Floats, steer.MaxIPs/2, steer.MaxIPs/2+spare)
+	}
 	return address
 }
 

@@ -13,10 +13,14 @@ type Venue struct {
 	Metered bool `json:"metered,omitempty"`
 	// Riders are the addresses from which the site's riders, and their resolvers, are seen to come.
 	Riders []netip.Prefix `json:"riders,omitempty"`
+	// Floats are the addresses that its ready boxes share out among themselves, in order.
+	Floats []netip.Addr `json:"floats,omitempty"`
 }
 
 // IsZero reports whether nothing has been said of the site.
-func (v Venue) IsZero() bool { return v.UplinkMbit == 0 && !v.Metered && len(v.Riders) == 0 }
+func (v Venue) IsZero() bool {
+	return v.UplinkMbit == 0 && !v.Metered && len(v.Riders) == 0 && len(v.Floats) == 0
+}
 
 // UplinkBytesPerSecond is zero if the speed was not given.
 func (v Venue) UplinkBytesPerSecond() float64 { return v.UplinkMbit * 1e6 / 8 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -12,6 +13,8 @@ const (
 	mostUplinkMbit  = 1e6
 	// MaxRiderRanges bounds what every box keeps for one site.
 	MaxRiderRanges = 64
+	// MaxFloats is one of each family for every box of the largest stadium.
+	MaxFloats = 300
 )
 
 // A VenueChange names the settings of a site that are to change. A speed of zero, or an empty list, takes that setting away.
@@ -19,6 +22,7 @@ type VenueChange struct {
 	UplinkMbit *float64        `json:"uplink_mbit,omitempty"`
 	Metered    *bool           `json:"metered,omitempty"`
 	Riders     *[]netip.Prefix `json:"riders,omitempty"`
+	Floats     *[]netip.Addr   `json:"floats,omitempty"`
 }
 
 // Apply gives a site's venue after the change, or says what is wrong with that.
@@ -31,6 +35,9 @@ func (c VenueChange) Apply(v Venue) (Venue, error) {
 	}
 	if c.Riders != nil {
 		v.Riders = slices.Compact(slices.SortedFunc(slices.Values(*c.Riders), netip.Prefix.Compare))
+	}
+	if c.Floats != nil {
+		v.Floats = slices.Compact(slices.SortedFunc(slices.Values(*c.Floats), netip.Addr.Compare))
 	}
 	return v, v.check()
 }
@@ -51,6 +58,29 @@ func (v Venue) check() error {
 			return fmt.Errorf("%s is everybody, and would send outsiders to the site's private addresses", riders)
 		case riders != riders.Masked():
 			return fmt.Errorf("%s is not the start of its range: write %s, or %s/%d for that address alone", riders, riders.Masked(), riders.Addr(), riders.Addr().BitLen())
+		}
+	}
+	return checkFloats(v.Floats)
+}
+
+func checkFloats(floats []netip.Addr) error {
+	if len(floats) > MaxFloats {
+		return fmt.Errorf("a site may have %d floating addresses, and not %d", MaxFloats, len(floats))
+	}
+	for _, address := range floats {
+		if !address.IsGlobalUnicast() || address.Is4In6() || address.Zone() != "" {
+			return fmt.Errorf("a floating address is a spare one of the site's network, such as 192.168.1.20, and %q can't be that", address)
+		}
+	}
+	return nil
+}
+
+// CheckFloats refuses a site an address that one of its boxes has, which might be down and so not answer for it.
+func (r *Roster) CheckFloats(site Site, floats []netip.Addr) error {
+	for _, m := range r.In(site) {
+		listed, _ := netip.ParseAddrPort(cmp.Or(m.Reach.Unpack().Local, m.Addr)) // not valid if it has a host name
+		if slices.Contains(floats, listed.Addr()) {
+			return fmt.Errorf("%v is the address of %s, and a floating address must be a spare one", listed.Addr(), m.Box)
 		}
 	}
 	return nil

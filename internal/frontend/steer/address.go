@@ -5,9 +5,11 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 const (
@@ -16,13 +18,15 @@ const (
 	// maxURLBytes allows the longest host name, with a scheme and a port.
 	maxURLBytes = 300
 	// maxAddressBytes bounds what is decoded of another box's answer. The largest good Address fits.
-	maxAddressBytes = 512
+	maxAddressBytes = 640
 )
 
 // An Address is where riders reach a box.
 type Address struct {
 	URL string       `cbor:"1,keyasint" json:"url"`
 	IPs []netip.Addr `cbor:"2,keyasint,omitempty" json:"-"`
+	// Floats are some of the site's floating addresses that it holds.
+	Floats []netip.Addr `cbor:"3,keyasint,omitempty" json:"-"`
 	// Certified is the host names that riders may ask for there.
 	Certified object.Certified `cbor:"9,keyasint,omitempty" json:"-"`
 }
@@ -33,8 +37,8 @@ func (a Address) check() error {
 	if !IsBaseURL(a.URL) {
 		return fmt.Errorf("%.80q is no base URL", a.URL)
 	}
-	if len(a.IPs) > MaxIPs {
-		return fmt.Errorf("%d addresses are over the limit of %d", len(a.IPs), MaxIPs)
+	if len(a.IPs) > MaxIPs || len(a.Floats) > MaxIPs {
+		return fmt.Errorf("%d addresses are over the limit of %d", max(len(a.IPs), len(a.Floats)), MaxIPs)
 	}
 	for _, ip := range a.IPs {
 		if !isHosts(ip) {
@@ -42,6 +46,12 @@ func (a Address) check() error {
 		}
 	}
 	return nil
+}
+
+// in drops any floating address that is not the venue's. Riders prefer those, so a box that made one up would get them all.
+func (a Address) in(v roster.Venue) Address {
+	a.Floats = slices.DeleteFunc(slices.Clone(a.Floats), func(ip netip.Addr) bool { return !slices.Contains(v.Floats, ip) })
+	return a
 }
 
 // isHosts reports whether an address could be one machine's.

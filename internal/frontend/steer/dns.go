@@ -172,22 +172,30 @@ func certifiedIPs(boxes []Box, r rider, host string) []netip.Addr {
 }
 
 // nearestIPs lists addresses of the first site that has any which a rider reaches.
+// Where it has floating addresses of a family it gives no others, since a browser on one of those would not outlive its box.
 func nearestIPs(boxes []Box, r rider) (ips []netip.Addr) {
+	var floats []netip.Addr
 	for i, b := range boxes {
-		if len(ips) > 0 && b.Site != boxes[i-1].Site {
+		if len(ips)+len(floats) > 0 && b.Site != boxes[i-1].Site {
 			break
 		}
 		ips = append(ips, oneOfEachFamily(r.addressesOf(b))...)
+		floats = append(floats, r.floatsOf(b)...)
 	}
+	ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool { return slices.ContainsFunc(floats, sameFamilyAs(ip)) })
+	ips = append(ips, floats...)
 	slices.SortFunc(ips, netip.Addr.Compare)
 	return slices.Compact(ips)
+}
+
+func sameFamilyAs(ip netip.Addr) func(netip.Addr) bool {
+	return func(other netip.Addr) bool { return other.Is4() == ip.Unmap().Is4() }
 }
 
 // oneOfEachFamily draws one IPv4 and one IPv6 address of a box, so that naming more of them gets it no more riders.
 func oneOfEachFamily(ips []netip.Addr) (drawn []netip.Addr) {
 	for _, i := range rand.Perm(len(ips)) {
-		sameFamily := func(other netip.Addr) bool { return other.Is4() == ips[i].Is4() }
-		if !slices.ContainsFunc(drawn, sameFamily) {
+		if !slices.ContainsFunc(drawn, sameFamilyAs(ips[i])) {
 			drawn = append(drawn, ips[i])
 		}
 	}

@@ -84,7 +84,7 @@ func (d *Directory) askSite(site roster.Site) (boxes []Box) {
 		for _, i := range rand.Perm(len(lists)) {
 			address, isListed := lists[i][m.Box]
 			if isListed && address.check() == nil {
-				boxes = append(boxes, boxAt(m, address))
+				boxes = append(boxes, boxAt(m, address.in(d.cfg.Roster().Venue(site))))
 				break
 			}
 		}

@@ -85,8 +85,13 @@ func (r rider) addressesOf(b Box) []netip.Addr {
 	return slices.DeleteFunc(slices.Clone(b.IPs), func(ip netip.Addr) bool { return !r.reaches(b, ip) })
 }
 
+// floatsOf is addressesOf for the floating addresses that a box holds.
+func (r rider) floatsOf(b Box) []netip.Addr {
+	return slices.DeleteFunc(slices.Clone(b.Floats), func(ip netip.Addr) bool { return !r.reaches(b, ip) })
+}
+
 // urlOf gives a URL that would lead the rider to a box, or "". Where a name leads is not known, so
-// that is doubted only for a box behind NAT. A URL with one of the box's addresses may take another.
+// that is doubted only for a box behind NAT. A URL with one of the box's addresses may take another, or a floating one.
 func (r rider) urlOf(b Box, from netip.Addr) string {
 	reached := r.addressesOf(b)
 	ip, err := netip.ParseAddr(b.hostName)
@@ -96,12 +101,17 @@ func (r rider) urlOf(b Box, from netip.Addr) string {
 		}
 		return ""
 	}
-	isOfFamily := func(ip netip.Addr) bool { return ip.Is4() == from.Unmap().Is4() }
+	isOfFamily := sameFamilyAs(from)
+	floats := r.floatsOf(b)
+	float := slices.IndexFunc(floats, isOfFamily)
 	ofFamily := slices.IndexFunc(reached, isOfFamily)
 	// A certificate may be for the URL's own address alone, so by HTTPS that is kept if it can be.
-	isBest := isOfFamily(ip) || ofFamily < 0 || strings.HasPrefix(b.URL, "https:")
+	isHTTPS := strings.HasPrefix(b.URL, "https:")
+	isBest := isOfFamily(ip) || ofFamily < 0 || isHTTPS
 	canSwap := slices.Contains(b.IPs, ip) && len(reached) > 0
 	switch {
+	case float >= 0 && !isHTTPS && slices.Contains(b.IPs, ip):
+		return b.urlAt(floats[float])
 	case r.reaches(b, ip) && (isBest || !canSwap):
 		return b.URL
 	case canSwap:

@@ -208,7 +208,8 @@ func (d *Directory) ask(ctx context.Context, box roster.Box) (Address, error) {
 	if err != nil {
 		return Address{}, fmt.Errorf("decode the address of %s: %v", box, err)
 	}
-	return address, address.check()
+	listed, _ := d.cfg.Roster().Lookup(box)
+	return address.in(d.cfg.Roster().Venue(listed.Site)), address.check()
 }
 
 // choose picks the boxes to ask, nearest first.

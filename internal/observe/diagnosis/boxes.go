@@ -67,6 +67,9 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 		}
 		note(wrongClock, by, "clock "+span(by)+" "+way, "It is %s %s, and goes by the voters' time meanwhile.", span(by), way)
 	}
+	if h.FloatFault != "" {
+		note(notFloating, 0, "can't float", "It says: %.*s.", longestQuote, h.FloatFault)
+	}
 	if h.LagMs >= overloadedLagMs {
 		note(overloaded, float64(h.LagMs), "overloaded", "Work waits %d ms for a CPU.", h.LagMs)
 	}
@@ -119,6 +122,11 @@ func wordingOf(k kind) wording {
 			one:    "has a sick disk",
 			many:   "have sick disks",
 			advice: "Mend what the error names: room, permissions or the mount. Only if the disk itself is failing, replace it and start the box empty.",
+		},
+		notFloating: {
+			one:    "can't hold a floating address",
+			many:   "can't hold a floating address",
+			advice: "Mend that, or give the site other addresses with `tidewater site --float`. docs/guides/steering.md says what they need.",
 		},
 		orphans: {
 			one:    "has orphaned files",

@@ -1,6 +1,8 @@
 package diagnosis
 
 import (
+	"net/netip"
+
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -37,6 +39,9 @@ type Health struct {
 	// Undialable is whether other sites can't dial it, and NAT relays are the boxes through which they now reach it instead.
 	Undialable bool         `cbor:"135,keyasint,omitempty" json:"undialable,omitempty"`
 	NATRelays  []roster.Box `cbor:"136,keyasint,omitempty" json:"homes,omitempty"`
+	// Floats are the floating addresses that it holds, and FloatFault says why it can't hold one, if it can't.
+	Floats     []netip.Addr `cbor:"150,keyasint,omitempty" json:"floats,omitempty"`
+	FloatFault string       `cbor:"151,keyasint,omitempty" json:"float_fault,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`

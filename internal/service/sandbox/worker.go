@@ -61,7 +61,7 @@ func startWorker(command []string, allowed *allowance) (*worker, error) {
 	}
 	widen(in)
 	widen(out)
-	if err := process.Start(); err != nil {
+	if err := startUnprivileged(process); err != nil {
 		return nil, fmt.Errorf("starting a worker: %w", err)
 	}
 	return &worker{

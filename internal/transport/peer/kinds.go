@@ -147,7 +147,10 @@ const (
 )
 
 // Steering.
-const KindRiderAddress Kind = 128
+const (
+	KindRiderAddress Kind = 128 + iota
+	KindFloating
+)
 
 // The riders' certificate.
 const (

@@ -1,0 +1,157 @@
+package nat
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"harborline.example/tidewater/lab/harness"
+)
+
+// An arena is a venue behind NAT, whose boxes each have a floating address of each family.
+type arena struct {
+	*internet
+	router machine
+	mates  []*harness.Box
+	floats []string
+}
+
+func newArena(t *testing.T, number, boxes int) *arena {
+	a := &arena{internet: newInternet(t, number)}
+	a.router = a.internet.router(10)
+	for i := range boxes {
+		m := a.behind(a.router, 2+i)
+		m.sh("ip addr add fd00::%d/64 dev eth0 nodad", 2+i)
+		a.mates = append(a.mates, a.start(m, fmt.Sprint("arena-", i), "--dns-listen", ":5300", "--dns-name", "edge.test"))
+		a.floats = append(a.floats, fmt.Sprint("192.168.1.", 20+i), fmt.Sprint("fd00::", 20+i))
+	}
+	a.awaitReady()
+	a.float(a.floats...)
+	return a
+}
+
+func (a *arena) float(addresses ...string) {
+	harness.MustRun(a.t, slices.Concat([]string{"site", "--admin-url", a.boxes[0].AdminURL, "--token", a.token, "arena", "--float"}, addresses)...)
+}
+
+func (m machine) output(argv ...string) string {
+	argv = m.command(argv...)
+	said, _ := exec.Command(argv[0], argv[1:]...).CombinedOutput() // the caller looks for what it wants
+	return string(said)
+}
+
+// holders lists, for each floating address, those of some boxes whose kernels have it.
+func (a *arena) holders(among []*harness.Box) map[string][]*harness.Box {
+	holders := map[string][]*harness.Box{}
+	for _, b := range among {
+		said := a.machines[b].output("ip", "-brief", "addr")
+		for _, address := range a.floats {
+			if strings.Contains(said, " "+address+"/") {
+				holders[address] = append(holders[address], b)
+			}
+		}
+	}
+	return holders
+}
+
+// plug puts a box's cable into the venue's switch, or into none. Either way, the box sees a carrier.
+func (a *arena) plug(b *harness.Box, in bool) {
+	a.router.sh("ip link set p%s %s", a.machines[b].pid, map[bool]string{true: "master br0", false: "nomaster"}[in])
+}
+
+// unitsCapabilities has a command run with only the package's. Binding a low port is left out, since the test itself may not.
+func unitsCapabilities(t *testing.T) []string {
+	unit, err := os.ReadFile("../../../deploy/tidewater.service")
+	harness.Must(t, err)
+	granted := "-all"
+	for _, name := range strings.Fields(regexp.MustCompile(`(?m)^AmbientCapabilities=(.*)`).FindStringSubmatch(string(unit))[1]) {
+		if name != "CAP_NET_BIND_SERVICE" {
+			granted += ",+" + strings.ToLower(strings.TrimPrefix(name, "CAP_"))
+		}
+	}
+	return []string{"setpriv", "--inh-caps=" + granted, "--ambient-caps=" + granted}
+}
+
+// The simulation in package floating holds each takeover to its 5 s. This one is for the kernel's part, and logs its times.
+func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *testing.T) {
+	t.Parallel()
+	a := newArena(t, 5, 3)
+	rider := a.behind(a.router, 99)
+	// It never asks again who has an address, so only an announcement moves it.
+	rider.sh("ip addr add fd00::99/64 dev eth0 nodad; ip ntable change name arp_cache dev eth0 delay_probe 600000; ip ntable change name ndisc_cache dev eth0 delay_probe 600000")
+	menu := a.boxes[0].Publish("menus/today", []byte("soup"))
+	mustAllRead(t, a.mates, []harness.Object{menu})
+	get := func(address, path string) string {
+		return rider.output("curl", "--silent", "--noproxy", "*", "--connect-timeout", "0.3", "--max-time", "5", "http://"+net.JoinHostPort(address, "8080")+path)
+	}
+	settles := func(what string, on ...*harness.Box) {
+		t.Helper()
+		harness.Within(t, repairTime, what, func() error {
+			everywhere := a.holders(on)
+			used := map[*harness.Box]bool{}
+			for _, address := range a.floats {
+				if len(everywhere[address]) != 1 || get(address, "/menus/today") != "soup" {
+					return fmt.Errorf("%s is on %v, or the rider can't read there", address, everywhere[address])
+				}
+				used[everywhere[address][0]] = true
+			}
+			if len(used) != len(on) {
+				return fmt.Errorf("only %v have any", slices.Collect(maps.Keys(used)))
+			}
+			return nil
+		})
+	}
+	settles("each box has an address", a.mates...)
+	harness.Within(t, repairTime, "riders are sent to them", func() error {
+		named := strings.Fields(rider.output("dig", "+short", "+tries=1", "-p", "5300", "@"+a.floats[0], "edge.test", "A", "edge.test", "AAAA"))
+		listed := get(a.floats[0], "/-/boxes")
+		if !slices.Equal(slices.Sorted(slices.Values(named)), slices.Sorted(slices.Values(a.floats))) || strings.Count(listed, "//192.168.1.2") != 3 || strings.Contains(listed, "//192.168.1.2:") {
+			return fmt.Errorf("DNS gives %v, and the list %s", named, listed)
+		}
+		return nil
+	})
+
+	first, second, third := a.mates[0], a.mates[1], a.mates[2]
+	a.router.sh("ip link set eth0 down")
+	a.plug(first, false)
+	settles("a takeover from an unplugged box", second, third)
+	harness.Within(t, repairTime, "the unplugged box takes every address", func() error {
+		if held := a.holders(a.mates[:1]); len(held) != len(a.floats) {
+			return fmt.Errorf("it has %v", held)
+		}
+		return nil
+	})
+	a.plug(first, true)
+	settles("the heal", a.mates...)
+	second.Pause()
+	settles("a takeover from a hung box", first, third)
+	second.Resume()
+	settles("its return", a.mates...)
+	third.Kill()
+	settles("a takeover from a killed box", first, second)
+	a.router.sh("ip link set eth0 up")
+	inMachine := a.machines[third].command()
+	third.Argv = slices.Concat(inMachine, unitsCapabilities(t), third.Argv[len(inMachine):])
+	third.Start()
+	settles("its return, with only the unit's capabilities", a.mates...)
+
+	a.floats = append(a.floats, "192.168.1.99", "fd00::99")
+	a.float("192.168.1.99", "fd00::99")
+	harness.Within(t, repairTime, "the rider's own addresses are refused, and the others given up", func() error {
+		if said := a.status(); !strings.Contains(said, "192.168.1.99: another machine answers") || len(a.holders(a.mates)) > 0 {
+			return fmt.Errorf("the boxes hold %v, and status says:\n%s", a.holders(a.mates), said)
+		}
+		return nil
+	})
+	said, err := harness.Run(t, "site", "--admin-url", a.boxes[0].AdminURL, "--token", a.token, "arena", "--float", "192.168.1.3")
+	if err == nil || !strings.Contains(said, "is the address of arena-1") {
+		t.Errorf("a box's own address was not refused: %s", said)
+	}
+}
+
