@@ -141,6 +141,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### For operators
 
+- [floating-addresses](floating-addresses.md): a browser outlives its box
 - [steering](steering.md): how a rider finds a box that is ready
 - [finding-the-venue](finding-the-venue.md): riders who skip its resolver, and a zone that can be delegated
 - [top](top.md), [drain-from-anywhere](drain-from-anywhere.md): seeing and running the network from one place
