@@ -117,7 +117,9 @@ func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *tes
 		return nil
 	})
 
-	first, second, third := a.mates[0], a.mates[1], a.mates[2]
+	first := a.mates[0]
+	second := a.mates[1]
+	third := a.mates[2]
 	a.router.sh("ip link set eth0 down")
 	a.plug(first, false)
 	settles("a takeover from an unplugged box", second, third)
