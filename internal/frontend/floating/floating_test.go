@@ -32,7 +32,7 @@ type lan struct {
 
 	mu    sync.Mutex
 	hosts []*host
-	rider   map[netip.Addr]*host
+	rider map[netip.Addr]*host
 	// stranger is an address that some other machine has.
 	stranger netip.Addr
 }

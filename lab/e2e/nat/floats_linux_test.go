@@ -156,4 +156,3 @@ func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *tes
 		t.Errorf("a box's own address was not refused: %s", said)
 	}
 }
-
