@@ -115,10 +115,10 @@ func TestOnlyAnOrderedSeriesEndsABatchEarlyAndOnlyWhileItIsOrdered(t *testing.T)
 			}
 			return true
 		})
-		follow := func(isOrdered bool) (slowest time.Duration, pollsPerSecond float64) {
+		follow := func(isOrdered bool, records int) (slowest time.Duration, pollsPerSecond float64) {
 			began := time.Now()
 			polls.Store(0)
-			for range 10 {
+			for range records {
 				if isOrdered {
 					// These uploads' ids are random, so each may be of either series.
 					n.at(leaf).ExpediteSeries(object.Series{Path: "feeds/a", Rewrites: true})
@@ -129,12 +129,13 @@ func TestOnlyAnOrderedSeriesEndsABatchEarlyAndOnlyWhileItIsOrdered(t *testing.T)
 			}
 			return slowest, float64(polls.Load()) / time.Since(began).Seconds()
 		}
-		follow(true) // the wish climbs the tree
-		if slowest, rate := follow(true); slowest > 120*time.Millisecond || rate > 8 {
+		follow(true, 10) // the wish climbs the tree
+		if slowest, rate := follow(true, 10); slowest > 120*time.Millisecond || rate > 8 {
 			n.Errorf("with an order, a record took %v, and the box took %.1f batches a second", slowest, rate)
 		}
-		follow(false)
-		if _, rate := follow(false); rate > 3 {
+		follow(false, 10)
+		// Challenges are counted too, and come in bunches, so a few seconds would not give the rate.
+		if _, rate := follow(false, 40); rate > 3 {
 			n.Errorf("long after its order, the box took %.1f batches a second", rate)
 		}
 	})
