@@ -108,7 +108,7 @@ func (n *network) publishAt(boxes []roster.Box, length time.Duration) {
 			publishes.Go(func() {
 				began := time.Now()
 				_, err := n.at(box).publish(object.Name(fmt.Sprint("busy/", box, i)), object.Condition{})
-				if err != nil || time.Since(began) > time.Second {
+				if err != nil || time.Since(began) > 400*time.Millisecond {
 					n.Errorf("a publish at %s took %v, and got %v", box, time.Since(began), err)
 				}
 			})
