@@ -36,3 +36,15 @@ and the next caller was appointed too. It now lasts as long as a compile may.
 
 The large simulation fails if a box's work grows 1.5 times from 250 boxes to 1,000. It does not repeat exactly. Its worst row is
 the mean of the few reading boxes that are cut off, and was 1.31, 1.36 and 1.34.
+
+## Tests that fail now and then
+
+CI failed twice running, each time on one simulated test that passes nearly always. Simulated time takes the machine's speed out of a verdict, but not the order of its goroutines.
+So each package was repeated, on many threads and a real disk: on two threads and a disk in memory, the first of these never failed in 120 runs.
+
+| test | failed | cause | change |
+| --- | --- | --- | --- |
+| `TestALeaderThatTakesMostUploads…`: a publish took 1.06 s | 4 of 80 | The product. A leader refuses a proposal from before the last change of seats, and a relief makes three. The writer asked again only at its next tick of 200 ms. Once unseated it heard nothing from Raft, and its poll had asked for no entries. Every run had a publish of 0.46 s or more. | It asks again when it hears of the change, and a refusal has a voter fetch the news. The slowest in 64 runs was 0.19 s, so the test's limit went from 1 s to 0.4. |
+| `TestOnlyAnOrderedSeries…`: over 3 batches a second | 2 of 40 | The test. It took a rate of 2.55 from 13 messages, of which challenges come in bunches. | It counts four times as long, against the same limit. |
+
+Both first guesses were wrong: that the receipt's entry was late, and that a beat followed its batch in an answer of its own. Each "fix" changed nothing, and a trace then showed the cause.
