@@ -1,6 +1,35 @@
-# Prometheus alert rules for a Tidewater network. Scrape every box's admin port as the job "tidewater".
+# Prometheus alert rules for a Tidewater network. prometheus.yml has the job that they need.
 # A single box that is down is normal and pages nobody: its copies are replaced, and its readers fail over.
 groups:
+  - name: tidewater-findings
+    interval: 10s
+    rules:
+      # A site that is cut off can't be scraped, so the trusted boxes speak for it. Each has the same findings.
+      - alert: TidewaterSiteCutOff
+        expr: max by (site) (tidewater_finding{kind="cut-off"}) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} is cut off or down. Boxes that are running serve what they have."
+          action: Check its uplink and its power. `tidewater status` says more.
+
+      # The kinds that are left out have alerts of their own.
+      - alert: TidewaterCriticalFinding
+        expr: max by (kind, site) (tidewater_finding{severity="critical", kind!~"cut-off|silent|sick-disk|no-leader|two-ledgers|too-few-voters"}) == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Riders or publishers feel a fault: {{ $labels.kind }} {{ $labels.site }}"
+          action: "`tidewater status` says what it is, and what to do. `tidewater logs BOX` may say why."
+
+      - alert: TidewaterUnwatched
+        expr: absent(tidewater_findings_known == 1)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No trusted box says what is wrong with the network, so the other alerts may not fire.
+          action: Check that Prometheus reaches a trusted box's admin port, and that its token is still good.
+
   - name: tidewater
     rules:
       - alert: TidewaterBelowFloor
@@ -13,7 +42,7 @@ groups:
 
       # By news of a leader, since the leader itself may be in a region that this server doesn't scrape.
       - alert: TidewaterNoLeader
-        expr: max(tidewater_ledger_fresh) == 0
+        expr: max(tidewater_ledger_fresh) == 0 or max(tidewater_finding{kind="no-leader"}) == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -60,7 +89,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More than one read in a thousand is refused.
-          action: Look for a cut-off site, by tidewater_ledger_fresh and tidewater_peers_suspect.
+          action: Run `tidewater status`, and look for a site that is cut off.
 
       - alert: TidewaterWritesFailing
         expr: sum(rate(tidewater_writes_failed_total[5m])) > 0.05 * sum(rate(tidewater_write_seconds_count[5m]))

@@ -145,6 +145,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [steering](steering.md): how a rider finds a box that is ready
 - [finding-the-venue](finding-the-venue.md): riders who skip its resolver, and a zone that can be delegated
 - [top](top.md), [drain-from-anywhere](drain-from-anywhere.md): seeing and running the network from one place
+- [watching](watching.md): every box's metrics and log through one trusted box, with no handshake
 - [console](console.md): seeing a network that has no centre
 - [one-name](one-name.md): giving each thing one word
 - [layout](layout.md): a tree that shows the design, and one way to count and to ask

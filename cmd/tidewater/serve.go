@@ -13,6 +13,7 @@ import (
 
 	"harborline.example/tidewater/internal/box"
 	"harborline.example/tidewater/internal/cli"
+	"harborline.example/tidewater/internal/observe/logbook"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/tune"
@@ -50,7 +51,7 @@ the box has joined, so the same command always starts it again.`,
 			if err := becomeOwnerOf(cfg.LedgerDir()); err != nil {
 				return err
 			}
-			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			cfg.Log = slog.New(slog.NewTextHandler(logbook.Redacted(cmd.ErrOrStderr()), &slog.HandlerOptions{Level: level}))
 			if diskMB > math.MaxInt64/int64(megabyte) {
 				return fmt.Errorf("--disk-mb is in millions of bytes, and %d is too many", diskMB)
 			}

@@ -35,6 +35,7 @@ func (r *release) writeDeb(arch string) error {
 				plain(deploy+"debian/sysusers.conf", "/usr/lib/sysusers.d/tidewater.conf"),
 				plain(deploy+"debian/tmpfiles.conf", "/usr/lib/tmpfiles.d/tidewater.conf"),
 				plain(deploy+"alerts.yml", "/usr/share/tidewater/alerts.yml"),
+				plain(deploy+"prometheus.yml", "/usr/share/tidewater/prometheus.yml"),
 				plain(deploy+"dashboard.json", "/usr/share/tidewater/dashboard.json"),
 				plain(repository+"/CHANGELOG.md", doc+"CHANGELOG.md"),
 				plain(r.path(noticesFile), doc+noticesFile),

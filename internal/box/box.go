@@ -24,9 +24,12 @@ import (
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/observe/logbook"
+	"harborline.example/tidewater/internal/observe/metrics"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/tally"
 	"harborline.example/tidewater/internal/observe/usage"
+	"harborline.example/tidewater/internal/observe/watch"
 	"harborline.example/tidewater/internal/placement/expect"
 	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/read/origin"
@@ -78,6 +81,10 @@ type box struct {
 	requests  requestCounts
 	history   *tally.History
 	overview  *overview.Overview
+	metrics   metrics.Source
+	watcher   *watch.Watcher
+	book      *logbook.Book
+	logs      *logbook.Reader
 	meter     *usage.Meter
 	usage     *usage.Reporter
 	accessLog *accesslog.Log // may be nil
@@ -121,7 +128,9 @@ func runOnDisk(ctx context.Context, cfg Config, heap *tune.Heap) error {
 }
 
 func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
-	b := &box{cfg: cfg, log: cfg.Log, heap: heap}
+	book, log := logbook.Beside(cfg.Log)
+	cfg.Log = log
+	b := &box{cfg: cfg, log: log, book: book, heap: heap}
 	// Ports are taken before joining: a box that can't start must not be enrolled.
 	defer b.ports.close()
 	if err := b.ports.open(ctx, cfg); err != nil {
@@ -145,6 +154,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 	for _, wire := range []func() error{
 		func() error { return b.checkUpgrade(ctx) },
 		b.claimDataDir,
+		b.keepLog,
 		b.rememberProxy,
 		b.wireNetwork,
 		b.wireCopies,
@@ -155,6 +165,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireOrigins,
 		b.wireServices,
 		b.wireOverview,
+		b.wireWatching,
 		b.wireSteering,
 		b.wireFrontends,
 	} {

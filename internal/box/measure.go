@@ -17,6 +17,7 @@ func (b *box) measure(p *metrics.Page) {
 	b.measureDelivery(p)
 	b.measureServices(p)
 	b.measureMesh(p)
+	b.measureFindings(p)
 }
 
 func (b *box) measurePorts(p *metrics.Page) {

@@ -57,6 +57,7 @@ func (b *box) runParts(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 	case err = <-failed:
+		b.log.Error("a part has failed", "err", err)
 	}
 	b.log.Info("stopping")
 	for _, s := range []stage{roles, doors} {

@@ -19,8 +19,10 @@ import (
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/observe/logbook"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/observe/usage"
+	"harborline.example/tidewater/internal/observe/watch"
 	"harborline.example/tidewater/internal/placement/expect"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
@@ -39,7 +41,9 @@ type Config struct {
 	Key sealing.Key
 	// CheckJoinToken refuses one that this network did not make.
 	CheckJoinToken func(token string) error
-	// Overview and Usage ask the other boxes.
+	// These ask the other boxes.
+	Watcher  *watch.Watcher
+	Logs     *logbook.Reader
 	Overview *overview.Overview
 	Usage    *usage.Reporter
 	// Expectations is the demand that operators have declared.
@@ -135,6 +139,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("POST /v1/upgrade/finish", fe.finalOrder(fe.finishUpgrade))
 	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
 	fe.routeDrains()
+	fe.routeFleet()
 	fe.routeExpectations()
 	fe.mux.Handle("POST /v1/vouch/{box}", fe.answer(administer, fe.vouch))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))

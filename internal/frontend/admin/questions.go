@@ -91,12 +91,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	}
 	state := fe.cfg.Ledger.Status()
 	all := fe.cfg.Ledger.Roster()
-	rules := fe.cfg.Ledger.Settings(ledger.RetentionKey(""))
-	buckets := fe.cfg.Ledger.Buckets()
-	retained := func(bucket string) bool {
-		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
-	}
-	disks := overview.NewForecast(time.Now(), all.Members(), fe.records(r.Context()), retained)
+	disks := Forecast(r.Context(), fe.cfg.Ledger)
 	if err := r.Context().Err(); err != nil {
 		return nil, err // the forecast is of part of the catalogue
 	}
@@ -133,18 +128,28 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	}, nil
 }
 
+// Forecast says how long the disks will last. If ctx ends first, it is of part of the catalogue.
+func Forecast(ctx context.Context, l Ledger) overview.Forecast {
+	rules := l.Settings(ledger.RetentionKey(""))
+	buckets := l.Buckets()
+	retained := func(bucket string) bool {
+		return rules[ledger.RetentionKey(bucket)] != nil || buckets[bucket].ExpireAfterMs > 0
+	}
+	return overview.NewForecast(time.Now(), l.Roster().Members(), records(ctx, l), retained)
+}
+
 // records yields the whole catalogue, which can take seconds. It stops when ctx ends, or a client
 // that gave up and asked again would make each answer slower than the last.
-func (fe *Frontend) records(ctx context.Context) iter.Seq[object.Record] {
+func records(ctx context.Context, l Ledger) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
-		page := fe.cfg.Ledger.Scan(0, scanRecords)
+		page := l.Scan(0, scanRecords)
 		for len(page) > 0 && ctx.Err() == nil {
 			for _, rec := range page {
 				if !yield(rec) {
 					return
 				}
 			}
-			page = fe.cfg.Ledger.Scan(page[len(page)-1].Version, scanRecords)
+			page = l.Scan(page[len(page)-1].Version, scanRecords)
 		}
 	}
 }

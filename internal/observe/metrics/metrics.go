@@ -1,9 +1,10 @@
 // Package metrics shows a box's counts to Prometheus. The parts of a box keep plain
-// counts and know nothing of it. No label names an object, a box or a site, and only so many
-// name a bucket, so a box's series have the same bound in a network of any size.
+// counts and know nothing of it. No label names an object or a box, only a trusted box's findings name
+// a site, and only so many name a bucket. So an ordinary box's series have the same bound in a network of any size.
 package metrics
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -11,16 +12,37 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/expfmt"
 
 	"harborline.example/tidewater/internal/observe/tally"
 )
 
-// Handler answers /metrics. It calls fill for each scrape, so a box that nobody watches does no work.
-func Handler(fill func(*Page)) http.Handler {
+// ContentType is that of what Write writes.
+const ContentType = "text/plain; version=0.0.4; charset=utf-8"
+
+// A Source is a box's metrics. It answers /metrics.
+type Source struct {
+	http.Handler
+	registry *prometheus.Registry
+}
+
+// New makes a Source that calls fill for each scrape, so a box that nobody watches does no work.
+func New(fill func(*Page)) Source {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector(fill), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	// A gzip writer would add a megabyte to the box's memory, to save a few kilobytes.
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4})
+	return Source{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}), registry: registry}
+}
+
+// Write writes one scrape as text.
+func (s Source) Write(w io.Writer) error {
+	families, err := s.registry.Gather()
+	for _, family := range families {
+		if err == nil {
+			_, err = expfmt.MetricFamilyToText(w, family)
+		}
+	}
+	return err
 }
 
 type collector func(*Page)

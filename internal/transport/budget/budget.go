@@ -17,7 +17,7 @@ import (
 // A Cost is an amount of work. Bytes counts only those that cross the uplink.
 type Cost struct{ Messages, Dials, Bytes float64 }
 
-// A Purpose says what work is for. Each of the first three leaves something for those after it.
+// A Purpose says what work is for. Each of the first four leaves something for those after it.
 type Purpose int
 
 const (
@@ -25,6 +25,8 @@ const (
 	Guess Purpose = iota
 	// Hint is news that may be late or lost, such as gossip.
 	Hint
+	// Watch is a scrape of metrics.
+	Watch
 	// Upkeep is a trial, a probe or a redial.
 	Upkeep
 	// Repair restores copies, or a way to a box that is awaited. It has a share of its own, which
@@ -66,7 +68,7 @@ func repairTerms() terms {
 }
 
 // leaves is the messages that a purpose may not touch: those of a verdict, and a round of gossip.
-func (p Purpose) leaves() float64 { return [...]float64{400, 200, 0, 0}[p] }
+func (p Purpose) leaves() float64 { return [...]float64{400, 200, 100, 0, 0}[p] }
 
 // A share is a token bucket of three currencies.
 type share struct {

@@ -21,6 +21,8 @@ func relayable(kind peer.Kind) bool {
 		return true
 	case peer.KindOrder, peer.KindOrderEnd, peer.KindOrderRegister, peer.KindParcel:
 		return true
+	case peer.KindWatch: // signed both ways
+		return true
 	}
 	return false
 }

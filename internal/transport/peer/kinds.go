@@ -135,6 +135,10 @@ const (
 	KindSiteOverview
 	KindBoxHistory
 	KindSiteHistory
+	KindWatch
+	KindWatchFor
+	KindFindings
+	KindLog
 )
 
 // A trusted box's order to drain.

@@ -1,12 +1,12 @@
 package tools
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,56 +15,32 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/certificate/certificatetest"
-	"harborline.example/tidewater/internal/devnet/ports"
-	"harborline.example/tidewater/internal/devnet/process"
 	"harborline.example/tidewater/lab/harness"
 )
 
-// A prometheus is the address of a real one.
-type prometheus string
-
-// startPrometheus has one scrape the boxes every second, as docs/guides/operations.md says to.
-func startPrometheus(t *testing.T, boxes []*harness.Box) prometheus {
-	config := "global: {scrape_interval: 1s}\nscrape_configs:\n- job_name: tidewater\n  tls_config: {insecure_skip_verify: true}\n  static_configs:\n"
-	for _, b := range boxes {
-		scheme, addr, _ := strings.Cut(b.AdminURL, "://")
-		config += fmt.Sprintf("  - {targets: [%q], labels: {__scheme__: %s}}\n", addr, scheme)
-	}
-	dir := tree{"prometheus.yml": []byte(config)}.write(t)
-	lease, err := ports.Reserve(dir, []string{"web"})
-	harness.Must(t, err)
-	t.Cleanup(lease.Close)
-	server, err := process.Start([]string{
-		need(t, "prometheus").path, "--config.file", dir + "/prometheus.yml", "--storage.tsdb.path", dir + "/data", "--web.listen-address", lease.Addr("web"),
-	}, nil, filepath.Join(dir, "log"))
-	harness.Must(t, err)
-	t.Cleanup(func() { server.Kill() })
-	return prometheus("http://" + lease.Addr("web"))
-}
-
 // gives checks that a query has a number to show, in series that have the labels which the legend uses.
-func (p prometheus) gives(query, legend string) error {
-	a := harness.Do(http.MethodGet, string(p)+"/api/v1/query?query="+url.QueryEscape(query), nil)
-	var answer struct {
-		Data struct {
-			Result []struct {
-				Metric map[string]string
-				Value  [2]any
-			}
-		}
-	}
-	if err := a.Has(http.StatusOK); err != nil {
-		return err
-	} else if err := json.Unmarshal(a.Body, &answer); err != nil {
-		return err
-	}
+func gives(p harness.Prometheus, query, legend string) error {
+	found, err := p.Query(query)
 	labels := regexp.MustCompile(`{{(\w+)}}`).FindAllStringSubmatch(legend, -1)
-	for _, series := range answer.Data.Result {
+	for _, series := range found {
 		if series.Value[1] != "NaN" && !slices.ContainsFunc(labels, func(label []string) bool { return series.Metric[label[1]] == "" }) {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s, with the legend %q, gives %s", query, legend, a.Body)
+	return fmt.Errorf("%s, with the legend %q, gives %v, %v", query, legend, found, err)
+}
+
+// pageWithAFinding kills a box of three, and gives the first one's metrics once they say so.
+func pageWithAFinding(t *testing.T, n *harness.Network) (page []byte) {
+	n.Boxes[2].Kill()
+	harness.Within(t, time.Minute, "there is a finding", func() error {
+		page = harness.Do(http.MethodGet, n.Boxes[0].AdminURL+"/metrics", nil).Body
+		if !bytes.Contains(page, []byte(`tidewater_finding{kind="cut-off",severity="critical",site="s2"} 1`)) {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	return page
 }
 
 func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
@@ -87,7 +63,7 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 		variables = append(variables, "$"+v.Name, v.AllValue)
 	}
 
-	n := harness.Start(t, 2, 2)
+	n := harness.Start(t, 2, 3, "--trusted", "2")
 	near := n.Box("s0-0")
 	far := n.Box("s1-0")
 	secure := n.Box("s1-1")
@@ -97,7 +73,8 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 	secure.Argv = append(secure.Argv, "--tls-cert", own, "--tls-key", own)
 	secure.AdminURL = strings.Replace(secure.AdminURL, "http:", "https:", 1)
 	secure.Start()
-	server := startPrometheus(t, n.Boxes)
+	n.Box("s1-2").Kill() // for a finding
+	server := harness.StartPrometheus(t, near, "scrape_interval: 1m", "scrape_interval: 3s", "replacement: 15s", "replacement: 3s")
 
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
@@ -118,9 +95,9 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			query := strings.NewReplacer(variables...).Replace(target.Expr)
-			harness.Within(t, 30*time.Second, panel.Title, func() error { return server.gives(query, target.LegendFormat) })
+			harness.Within(t, 30*time.Second, panel.Title, func() error { return gives(server, query, target.LegendFormat) })
 			for _, selector := range selectors.FindAllString(query, -1) {
-				harness.Within(t, 30*time.Second, panel.Title, func() error { return server.gives(selector, "") })
+				harness.Within(t, 30*time.Second, panel.Title, func() error { return gives(server, selector, "") })
 			}
 			queries++
 		}
@@ -132,12 +109,12 @@ func TestEveryQueryOfTheDashboardHasSomethingToShow(t *testing.T) {
 
 func TestTheReferenceListsExactlyTheMetricsThatABoxHas(t *testing.T) {
 	t.Parallel()
-	box := harness.Start(t, 3, 1).Boxes[0]
-	box.Publish("menus/north", []byte("pies"))
+	n := harness.Start(t, 3, 1)
+	n.Boxes[0].Publish("menus/north", []byte("pies"))
 	reference, err := os.ReadFile("../../../docs/reference/metrics.md")
 	harness.Must(t, err)
 	var exported, listed []string
-	metrics := string(harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body)
+	metrics := string(pageWithAFinding(t, n))
 	for _, match := range regexp.MustCompile(`(?m)^# TYPE tidewater_(\w+) (\w+)`).FindAllStringSubmatch(metrics, -1) {
 		exported = append(exported, match[1])
 		saysHistogram := regexp.MustCompile("(?m)^\\| `" + match[1] + `\b[^|]*\| Histogram`).Match(reference)

@@ -3,7 +3,6 @@ package tools
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -19,11 +18,12 @@ func TestPrometheusAcceptsTheMetricsAndTheRules(t *testing.T) {
 	promtool.run("check", "rules", "../../../deploy/alerts.yml")
 	promtool.run("test", "rules", "../../../deploy/alerts_test.yml")
 
-	box := harness.Start(t, 3, 1).Boxes[0]
+	n := harness.Start(t, 3, 1)
+	box := n.Boxes[0]
 	box.Publish("menus/north", []byte("pies"))
 	box.Get("menus/north")
 	box.Get("northwest/any") // a bucket that doesn't exist must get no label either
-	promtool.stdin = harness.Do(http.MethodGet, box.AdminURL+"/metrics", nil).Body
+	promtool.stdin = pageWithAFinding(t, n)
 	promtool.run("check", "metrics")
 
 	page := string(promtool.stdin)
