@@ -103,6 +103,8 @@ the box has joined, so the same command always starts it again.`,
 	// without, and one of 64 KB 59 and 37.8: journal/express-lane.md.
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "PEM `file` of a certificate, to serve HTTPS on every port")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "PEM `file` of that certificate's key")
+	// The same for a box that is to get its first certificate from the network, and off for the same reason: journal/acme.md.
+	f.BoolVar(&cfg.HTTPS, "https", false, "serve HTTPS with no --tls-cert, by the network's certificate alone")
 	// Brings a rider who types no scheme to HTTPS. Off, since it needs a certificate and a second port. Turn it on with --tls-cert,
 	// for a site that people reach by its name. The gain was not measured. No entry is about it; the nearest is
 	// journal/requests-and-certificates.md.

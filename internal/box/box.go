@@ -13,6 +13,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/renewal"
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/custody/census"
@@ -76,6 +77,7 @@ type box struct {
 	keyring   *access.Keyring
 	gate      *private.Gate
 	riders    *certificate.Sharer
+	renewer   *renewal.Renewer
 	mark      session.Network
 	tally     tally.Tally
 	requests  requestCounts

@@ -39,6 +39,8 @@ type Config struct {
 	WarmPeers int
 	// TLSCert and TLSKey, if set, are PEM files that turn every frontend to HTTPS.
 	TLSCert, TLSKey string
+	// HTTPS does the same with no files. The box then has only the network's certificate.
+	HTTPS bool
 	// RedirectListen, if set, is where plain HTTP is sent on to HTTPS.
 	RedirectListen string
 	// AccessLog, if set, is a file that gets a line for each request to Listen or S3Listen.
@@ -65,6 +67,8 @@ type Config struct {
 // LedgerDir is where the ledger is kept. The box makes it, so it belongs to the user that the box runs as.
 func (c Config) LedgerDir() string { return filepath.Join(c.DataDir, ledgerDirName) }
 
+func (c Config) speaksHTTPS() bool { return c.HTTPS || c.TLSCert != "" }
+
 func (c Config) check() error {
 	switch {
 	case c.CredentialsDir == "" || c.DataDir == "":
@@ -79,8 +83,8 @@ func (c Config) check() error {
 		return fmt.Errorf("--public-ip takes at most %d addresses", steer.MaxIPs)
 	case c.checkDNS() != nil:
 		return c.checkDNS()
-	case c.RedirectListen != "" && c.TLSCert == "":
-		return errors.New("--redirect-listen sends riders to HTTPS, so it needs --tls-cert")
+	case c.RedirectListen != "" && !c.speaksHTTPS():
+		return errors.New("--redirect-listen sends riders to HTTPS, so it needs --tls-cert or --https")
 	case !slices.Contains([]accesslog.Format{"", accesslog.Combined, accesslog.JSON}, c.AccessLogFormat):
 		return fmt.Errorf("--access-log-format is combined or json, not %q", c.AccessLogFormat)
 	case c.AccessLogFormat == accesslog.JSON && c.AccessLog == "":

@@ -109,6 +109,7 @@ func (b *box) health() diagnosis.Health {
 		Host:           b.riderAddress().Host(),
 		Steered:        b.steered(),
 		Floats:         b.floats.Held(),
+		RenewalFault:   b.renewer.Fault(),
 		FloatFault:     b.floats.Fault(),
 		Expected:       b.expected.Share(),
 		LostFoundBytes: lostFound,

@@ -30,7 +30,7 @@ type ports struct {
 }
 
 func (p *ports) open(ctx context.Context, cfg Config) (err error) {
-	if cfg.TLSCert != "" {
+	if cfg.speaksHTTPS() {
 		files := certificate.Files{Cert: cfg.TLSCert, Key: cfg.TLSKey, Kept: filepath.Join(cfg.CredentialsDir, "riders.pem")}
 		p.certificates, err = certificate.Open(files, cfg.Log)
 		if err != nil {

@@ -44,7 +44,7 @@ func (b *box) wireSteering() error {
 		return err
 	}
 	listening, _ := netip.ParseAddrPort(b.cfg.DNSListen) // not valid if it is every interface's
-	responder := steer.Responder{Directory: b.directory, BucketHosts: b.bucketHosts, NameServers: servers, Listening: listening.Addr()}
+	responder := steer.Responder{Directory: b.directory, BucketHosts: b.bucketHosts, NameServers: servers, Listening: listening.Addr(), Challenges: b.renewer}
 	for _, name := range b.cfg.DNSNames {
 		responder.Domains = append(responder.Domains, object.CanonicalHost(name))
 	}
@@ -117,7 +117,7 @@ func (c Config) riderAddress(listening, advertised string) steer.Address {
 		host, _, _ = net.SplitHostPort(advertised)
 	}
 	scheme := "http://"
-	if c.TLSCert != "" {
+	if c.speaksHTTPS() {
 		scheme = "https://"
 	}
 	address := steer.Address{URL: cmp.Or(strings.TrimSuffix(c.PublicURL, "/"), scheme+net.JoinHostPort(host, port))}

@@ -30,18 +30,36 @@ const certificatePath = "/v1/certificate"
 
 func certificate(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "certificate [CHAIN.pem KEY.pem]",
-		Short: "Replace the riders' HTTPS certificate on every box, or show it",
+		Use:   "certificate [CHAIN.pem KEY.pem | --acme URL --email ADDRESS NAME...]",
+		Short: "Order or replace the riders' HTTPS certificate on every box, or show it",
 		Long: "Replace the riders' HTTPS certificate on every box, with no restart, or show it and who serves it.\n" +
-			"It is used for the names that it has, by boxes that were started with --tls-cert. A box that is down gets it on its return.\n" +
+			"With --acme the boxes get it and keep it renewed, until you give files or --off. That agrees to the authority's terms.\n" +
+			"It is used for the names that it has, by boxes that were started with --https or --tls-cert. A box that is down gets it on its return.\n" +
 			"Every box can get its key, so it must not have the publishers' name. After a theft, revoke the box first.",
-		Example: "  tidewater certificate fullchain.pem privkey.pem\n  tidewater certificate",
-		Args:    arguments(0, 2),
+		Example: "  tidewater certificate fullchain.pem privkey.pem\n" +
+			"  tidewater certificate --acme https://acme.example.com/directory --email ops@example.com edge.example '*.edge.example'",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("acme") {
+				return nil // the order checks its names
+			}
+			return arguments(0, 2)(cmd, args)
+		},
 	}
 	off := cmd.Flags().Bool("off", false, "have every box go back to its own --tls-cert")
 	site := cmd.Flags().String("site", "", "ask only this site's boxes whether they have it")
+	var order admin.CertificateOrder
+	cmd.Flags().StringVar(&order.Directory, "acme", "", "the `URL` of the ACME directory from which the boxes are to get it")
+	cmd.Flags().StringVar(&order.Email, "email", "", "with --acme: the `ADDRESS` for the authority's notices")
+	cmd.Flags().BoolVar(&order.Renew, "renew", false, "with --acme: get a new key and certificate even though none is due")
+	roots := cmd.Flags().String("acme-roots", "", "with --acme: a PEM `file` that certifies a private authority's own HTTPS port")
+	cmd.MarkFlagsMutuallyExclusive("acme", "off")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		switch {
+		case order.Directory != "":
+			order.Names = args
+			err = in.orderCertificate(cmd.Context(), order, *roots)
+		case order.Email != "" || order.Renew || *roots != "":
+			return errors.New("--email, --renew and --acme-roots need --acme")
 		case len(args) == 1 || len(args) == 2 && *off:
 			return errors.New("give a chain and its key, or --off, or nothing")
 		case len(args) == 2:
@@ -114,11 +132,12 @@ func showCertificates(w io.Writer, c admin.Certificates, site string) {
 		fmt.Fprintf(w, "Expires\t%s\n", c.Network.Expires.Format(time.RFC3339))
 		fmt.Fprintf(w, "Served by\t%d of the %d boxes asked\n", len(current), c.Asked)
 	}
+	showOrder(w, c.ACME)
 	if len(behind) > 0 {
 		fmt.Fprintf(w, "\nYet to follow, and still trying: %s\n", join(behind))
 	}
 	if len(plain) > 0 {
-		fmt.Fprintf(w, "\nSpeaking plain HTTP, for want of --tls-cert: %s\n", join(plain))
+		fmt.Fprintf(w, "\nSpeaking plain HTTP, for want of --https or --tls-cert: %s\n", join(plain))
 	}
 	showCoverage(w, c.Coverage, site)
 }

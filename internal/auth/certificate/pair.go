@@ -23,6 +23,13 @@ type Summary struct {
 	Fingerprint string    `json:"fingerprint"`
 	Names       []string  `json:"names"`
 	Expires     time.Time `json:"expires"`
+	Source      Source    `json:"-"`
+}
+
+// A Source says which standing order a certificate was obtained for, and when. It is zero for one that an operator gave.
+type Source struct {
+	Serial     uint64 `cbor:"1,keyasint"`
+	ObtainedMs int64  `cbor:"2,keyasint"`
 }
 
 func summarise(chain [][]byte) Summary {

@@ -57,6 +57,14 @@ type Sharer struct{ cfg Config }
 type setting struct {
 	Chain     [][]byte `cbor:"1,keyasint"`
 	SealedKey []byte   `cbor:"2,keyasint"`
+	Source    Source   `cbor:"3,keyasint,omitzero"`
+}
+
+// Sealed is a pair that has been checked, as the setting that makes it the network's.
+type Sealed struct {
+	Summary
+	Key   string
+	Value []byte
 }
 
 // Serving is a box's account of itself.
@@ -81,20 +89,29 @@ func New(cfg Config) *Sharer {
 
 // Replace checks a pair, and makes it the network's.
 func (s *Sharer) Replace(ctx context.Context, chainPEM, keyPEM []byte) (Summary, error) {
-	pair, err := check(chainPEM, keyPEM, s.cfg.Ledger.Now())
+	sealed, err := s.Seal(chainPEM, keyPEM, Source{})
 	if err != nil {
 		return Summary{}, err
+	}
+	return sealed.Summary, s.cfg.Ledger.Set(ctx, sealed.Key, sealed.Value)
+}
+
+// Seal checks a pair, and changes nothing.
+func (s *Sharer) Seal(chainPEM, keyPEM []byte, source Source) (none Sealed, _ error) {
+	pair, err := check(chainPEM, keyPEM, s.cfg.Ledger.Now())
+	if err != nil {
+		return none, err
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	if err != nil {
-		return Summary{}, err
+		return none, err
 	}
 	sealer, err := s.sealer()
 	if err != nil {
-		return Summary{}, err
+		return none, err
 	}
-	value := wire.Encode(setting{Chain: pair.Certificate, SealedKey: sealer.Seal(nil, nil, key, pair.Certificate[0])})
-	return summarise(pair.Certificate), s.cfg.Ledger.Set(ctx, settingKey, value)
+	value := wire.Encode(setting{Chain: pair.Certificate, SealedKey: sealer.Seal(nil, nil, key, pair.Certificate[0]), Source: source})
+	return Sealed{Summary: summarise(pair.Certificate), Key: settingKey, Value: value}, nil
 }
 
 // Remove takes every box back to its own files.
@@ -106,7 +123,9 @@ func (s *Sharer) Current() *Summary {
 	if fingerprint == "" {
 		return nil
 	}
-	return new(summarise(current.Chain))
+	summary := summarise(current.Chain)
+	summary.Source = current.Source
+	return &summary
 }
 
 // Behind reports whether this box speaks HTTPS, and has yet to take up what the ledger says.

@@ -21,7 +21,7 @@ const reloadEvery = time.Minute
 
 // Files are where a Store's certificates are.
 type Files struct {
-	// Cert and Key are the operator's, in PEM.
+	// Cert and Key are the operator's, in PEM. Without them the box has only the network's.
 	Cert, Key string
 	// Kept is where the box keeps the network's, so that it has it at once after a start.
 	Kept string
@@ -41,6 +41,9 @@ type Store struct {
 // Open reads the files.
 func Open(files Files, log *slog.Logger) (*Store, error) {
 	own, err := loadPair(files.Cert, files.Key)
+	if files.Cert == "" {
+		own, err = placeholder()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +120,7 @@ func (s *Store) Certified() object.Certified {
 func (s *Store) fromFiles() *tls.Certificate {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.loaded) >= reloadEvery {
+	if s.files.Cert != "" && time.Since(s.loaded) >= reloadEvery {
 		s.loaded = time.Now()
 		if next, err := loadPair(s.files.Cert, s.files.Key); err != nil {
 			s.log.Warn("can't read the TLS certificate again, and will keep the old one", "err", err)

@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/auth/certificate"
 	"harborline.example/tidewater/internal/auth/private"
+	"harborline.example/tidewater/internal/auth/renewal"
 	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -50,6 +51,7 @@ type Config struct {
 	Expectations expect.Registry
 	// Certificate is the riders'.
 	Certificate *certificate.Sharer
+	Renewal     *renewal.Renewer
 	// Ready reports whether the box has caught up and serves.
 	Ready func() bool
 	// Health describes this box.
@@ -129,6 +131,8 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("PATCH /v1/sites/{site}", fe.order(fe.changeSite))
 	fe.mux.Handle("GET /v1/certificate", fe.recall(observe, fe.certificates))
 	fe.mux.Handle("PUT /v1/certificate", fe.order(fe.replaceCertificate))
+	fe.mux.Handle("GET /v1/certificate/acme", fe.recall(observe, fe.certificateOrder))
+	fe.mux.Handle("PUT /v1/certificate/acme", fe.order(fe.orderCertificate))
 	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))
 	fe.mux.Handle("GET /v1/tokens", fe.recall(administer, fe.tokens))
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))

@@ -31,6 +31,8 @@ type Responder struct {
 	// NameServers may be empty. Each zone's one server is then this box, at Listening, or else at its riders' addresses.
 	NameServers []NameServer
 	Listening   netip.Addr
+	// Challenges may be nil.
+	Challenges Challenges
 }
 
 func (r Responder) answer(query *dns.Msg, resolver netip.Addr) *dns.Msg {
@@ -69,6 +71,8 @@ func (r Responder) resolve(m *dns.Msg, asker rider) (isTailored bool) {
 	case q.Qtype == dns.TypeA || q.Qtype == dns.TypeAAAA || q.Qtype == dns.TypeANY:
 		r.addAddresses(m, host, zone, asker)
 		return m.Rcode == dns.RcodeSuccess
+	case q.Qtype == dns.TypeTXT && strings.HasPrefix(host, challengeLabel):
+		r.addChallenges(m, host, zone)
 	case q.Qtype == dns.TypeSOA && host == zone:
 		m.Answer = []dns.RR{r.soa(zone, serversTTLS)}
 	case q.Qtype == dns.TypeNS && host == zone:
@@ -157,7 +161,7 @@ func (r Responder) exists(host, zone string) bool {
 	isSite := len(r.Directory.cfg.Roster().In(roster.Site(label))) > 0
 	_, isReady := r.boxNamed(host, zone)
 	return isReady || isSite && !isBox || slices.ContainsFunc(slices.Concat(r.Domains, r.BucketHosts()), isBelow) ||
-		slices.ContainsFunc(r.Directory.Boxes(), func(b Box) bool { return b.hostName != host && isBelow(b.hostName) })
+		slices.ContainsFunc(r.Directory.Boxes(), func(b Box) bool { return b.hostName != host && isBelow(b.hostName) }) || r.leadsToChallenge(host)
 }
 
 // certifiedIPs is nearestIPs among the boxes that have a certificate for a name. If the rider reaches none of those,

@@ -94,6 +94,7 @@ const (
 	fillingUp
 	outgrown
 	corrupt
+	notRenewed
 	notFloating
 	wrongClock
 	notVoting
@@ -112,7 +113,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "wrong-certificate", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "floating-address", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "passed-over",
+		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "certificate-renewal", "floating-address", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "passed-over",
 	}[k]
 }
 
@@ -155,6 +156,7 @@ func Diagnose(v View) Diagnosis {
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
 	d.findWrongCertificates()
+	d.findFailedRenewal()
 	d.findTooFewVoters()
 	d.findLiars()
 	d.findUnkept()

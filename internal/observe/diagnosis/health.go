@@ -42,6 +42,8 @@ type Health struct {
 	// Floats are the floating addresses that it holds, and FloatFault says why it can't hold one, if it can't.
 	Floats     []netip.Addr `cbor:"150,keyasint,omitempty" json:"floats,omitempty"`
 	FloatFault string       `cbor:"151,keyasint,omitempty" json:"float_fault,omitempty"`
+	// RenewalFault says, on a trusted box, why the standing order for the riders' certificate is not being filled.
+	RenewalFault string `cbor:"152,keyasint,omitempty" json:"renewal_fault,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`
