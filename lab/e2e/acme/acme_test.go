@@ -117,10 +117,10 @@ func (z *zone) awaitWildcard(what string, old *x509.Certificate) (leaf *x509.Cer
 }
 
 func (z *zone) leader() *harness.Box {
-	var status struct{ Ledger struct{ Leader string } }
+	var status struct{ Leader string }
 	said, _ := z.run(z.Boxes[0], "status", "--json") // it fails if anything is wrong
 	harness.Must(z.t, json.NewDecoder(strings.NewReader(said)).Decode(&status))
-	return z.Box(status.Ledger.Leader)
+	return z.Box(status.Leader)
 }
 
 func TestADelegatedZoneGetsAWildcardAndRenewsItWithTheLeaderKilled(t *testing.T) {
