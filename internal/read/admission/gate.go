@@ -4,7 +4,7 @@
 // the sockets, the number of reads under way is limited, and the rest queue. If that queue stands,
 // the overload is a lasting one, and reads are refused instead of kept waiting, all but the
 // smallest few. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken
-// for overload.
+// for overload. Nor is a trickle of reads, whatever else keeps the box late.
 package admission
 
 import (
@@ -76,6 +76,8 @@ type Clock interface {
 // work that waits to run delays everything else.
 type Gate struct {
 	Clock Clock
+	// Trickle is the reads a second below which all enter at once, however late the box is.
+	Trickle float64
 
 	limited  atomic.Bool
 	shedding atomic.Bool // changed only under mu
@@ -96,6 +98,7 @@ type Gate struct {
 	lastFull time.Time
 	woke     time.Time // from the last pause
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
+	offered  offered   // counted only while there is a limit
 	excess   sizes     // of the reads that could not enter at once
 	waiting  list.List // of *waiter, oldest first
 
@@ -150,6 +153,14 @@ func (g *Gate) Shedding() bool { return g.shedding.Load() }
 func (g *Gate) Screen(ctx context.Context, bytes int64) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	err := g.screenEarlyLocked(ctx, bytes)
+	if err != nil {
+		g.offered.add(bytes, time.Now()) // Enter counts the rest
+	}
+	return err
+}
+
+func (g *Gate) screenEarlyLocked(ctx context.Context, bytes int64) error {
 	if g.isShutLocked() { // however long the read has lain, and finding that out is a system call
 		return g.shedLocked(ctx, bytes)
 	}
@@ -213,6 +224,14 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	miss := ctx.Value(missKey{}) != nil
 	g.mu.Lock()
+	if g.limit > 0 {
+		g.offered.add(bytes, time.Now())
+	}
+	if g.limit > 0 && g.isTrickleLocked() {
+		g.inside++
+		g.mu.Unlock()
+		return nil
+	}
 	err := g.screenLocked(ctx, unread, bytes)
 	if err == nil && miss && g.givesWayLocked() {
 		err = g.Refuse(ctx)
@@ -306,7 +325,7 @@ func (g *Gate) Leave() {
 }
 
 func (g *Gate) admitLocked() {
-	for g.waiting.Len() > 0 && g.inside < g.limit {
+	for g.waiting.Len() > 0 && (g.inside < g.limit || g.isTrickleLocked()) {
 		next := g.waiting.Front()
 		if g.Clock.Since(next.Value.(*waiter).since) > shortWait {
 			next = g.firstOfAnOldQueueLocked()
@@ -377,7 +396,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.limited.Store(g.limit > 0)
 	g.admitLocked()
 	g.dropLateLocked()
-	if g.limit == 0 {
+	if g.limit == 0 || g.isTrickleLocked() {
 		g.shedding.Store(false)
 		g.owed = 0
 	}

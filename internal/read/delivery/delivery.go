@@ -76,7 +76,7 @@ func Open(cfg Config) *Delivery {
 		cfg.Liveness = new(liveness.Detector)
 	}
 	clock := &cfg.Liveness.Clock
-	gate := &admission.Gate{Clock: clock}
+	gate := &admission.Gate{Clock: clock, Trickle: admission.Trickle}
 	d := &Delivery{floor: cfg.Floor, scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
