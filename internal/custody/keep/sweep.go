@@ -58,7 +58,7 @@ func (k *TrustedHolder) sweep(ctx context.Context) (pages int, sawAll bool) {
 		}
 		// Each survey is a question to every trusted holder, and the more there are, the less of a page concerns each.
 		unsurveyed = append(unsurveyed, k.concerns(page, nil)...)
-		if len(unsurveyed) >= batch || !more {
+		if len(unsurveyed) >= sweepPage || !more {
 			k.surveyTasks(ctx, unsurveyed, nil)
 			unsurveyed = nil
 		}

@@ -25,6 +25,8 @@ const (
 	maxSoon = 1 << 16
 	// settleDelay lets the publisher finish the first copy, or a move end, before anyone looks.
 	settleDelay = 500 * time.Millisecond
+	// restPerQuestion spaces the surveys that are not full, so that each holder puts about ten questions a second, however many there are.
+	restPerQuestion = 100 * time.Millisecond
 	// maxExamined bounds the search for a task that can be done, among the many for which there may be no room.
 	maxExamined = 4096
 	// A task that fails is tried again after firstBackoff, which doubles up to maxDoublings times.
@@ -180,11 +182,17 @@ func (k *TrustedHolder) workOn(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	slots := make(chan struct{}, maxWorking)
+	gathered := gathering{causes: map[object.Version]cause{}}
 	for k.awaitActive(ctx) {
 		for more := true; more && ctx.Err() == nil; {
 			due := k.due()
 			more = len(due) == batch
-			for _, j := range k.examine(ctx, k.lookUp(maps.Keys(due)), due) {
+			published := gathered.keepAllButNew(k.concerns(k.lookUp(maps.Keys(due)), due), due)
+			jobs := k.surveyTasks(ctx, published, due)
+			if causes := gathered.take(len(k.membership().trustedHolders)); causes != nil {
+				jobs = append(jobs, k.examine(ctx, k.lookUp(maps.Keys(causes)), causes)...)
+			}
+			for _, j := range jobs {
 				if k.begin(j) {
 					slots <- struct{}{}
 					workers.Go(func() {
@@ -195,6 +203,36 @@ func (k *TrustedHolder) workOn(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// A gathering is versions that wait to share a survey of every trusted holder. In a large network
+// some version moves in every tick, and a survey for each would be all asking all, all the time.
+type gathering struct {
+	causes map[object.Version]cause
+	next   time.Time
+}
+
+// keepAllButNew adds versions, and returns those that have just been published: few need be asked about those.
+func (g *gathering) keepAllButNew(records []object.Record, causes map[object.Version]cause) (published []object.Record) {
+	for _, rec := range records {
+		if why := causes[rec.Version]; why == justPublished {
+			published = append(published, rec)
+		} else {
+			g.causes[rec.Version] = max(why, g.causes[rec.Version])
+		}
+	}
+	return published
+}
+
+// take gives the versions if they fill a batch or have had their time, and otherwise nil.
+func (g *gathering) take(trustedHolders int) map[object.Version]cause {
+	if len(g.causes) == 0 || len(g.causes) < batch && time.Now().Before(g.next) {
+		return nil
+	}
+	taken := g.causes
+	g.causes = map[object.Version]cause{}
+	g.next = time.Now().Add(time.Duration(trustedHolders)*restPerQuestion - tick)
+	return taken
 }
 
 func (k *TrustedHolder) lookUp(versions iter.Seq[object.Version]) (records []object.Record) {
