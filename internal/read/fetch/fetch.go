@@ -107,13 +107,15 @@ type Fetcher struct {
 
 // New makes a Fetcher, and has it answer other boxes.
 func New(cfg Config) *Fetcher {
-	f := &Fetcher{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Nanosecond), crowd: newCrowd()}
+	f := &Fetcher{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Nanosecond)}
+	f.crowd = newCrowd(f.speed)
 	f.life, f.stop = context.WithCancel(context.Background())
 	f.machine = machine.New(view{f})
 	f.alarm.Ring = f.tick
 	cfg.Net.Handle(peer.KindAskChunks, f.serve)
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
+	cfg.Net.HandleInline(peer.KindTurnedBack, f.turnedBack)
 	cfg.Net.HandleInline(peer.KindUplinkQueue, f.reported)
 	cfg.Net.HandleInline(peer.KindBooking, f.booked)
 	return f
@@ -185,7 +187,7 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 
 // askLocked adds a request to those that leave at the end of the step.
 func (f *Fetcher) askLocked(ask machine.Ask) {
-	f.requests.add(ask.To.Box, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
+	f.requests.add(ask.To, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
 }
 
 func (f *Fetcher) tick() {
@@ -234,6 +236,19 @@ func (f *Fetcher) refused(from roster.Member, m peer.Message) {
 	f.step(func(time.Duration) {
 		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.ChunkHashes {
 			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
+		}
+	})
+}
+
+// turnedBack takes a request that did not reach its box, because that or a relay is late. The box
+// is asked again if no other will do.
+func (f *Fetcher) turnedBack(from roster.Member, m peer.Message) {
+	runs, _ := parseRuns(m.Body) // one that is malformed has none
+	f.step(func(time.Duration) {
+		for _, r := range runs {
+			for chunk := r.first; chunk < r.first+r.count; chunk++ {
+				f.machine.Refused(from.Box, r.version, chunk, machine.Crowded, nil)
+			}
 		}
 	})
 }
@@ -327,6 +342,12 @@ func (f *Fetcher) Uplink() (speed float64, busy bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.machine.Speed(), f.machine.Busy()
+}
+
+func (f *Fetcher) speed() float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.machine.Speed()
 }
 
 // Backlog is about how long the uplink may keep a read that began at some time.

@@ -80,16 +80,21 @@ var errMalformed = object.Refuse(object.Malformed, "malformed request for chunks
 type requests []request
 
 type request struct {
-	to     roster.Box
-	runs   []run
-	chunks int
+	to roster.Box
+	// mayTurnBack is set for a box in another site that is not being insisted on.
+	mayTurnBack bool
+	runs        []run
+	chunks      int
 }
 
-func (rs *requests) add(to roster.Box, r run) {
-	at := slices.IndexFunc(*rs, func(q request) bool { return q.to == to && q.chunks+r.count <= maxRunChunks })
+func (rs *requests) add(to machine.Source, r run) {
+	mayTurnBack := !to.Mate && to.Role != machine.NoReferral
+	at := slices.IndexFunc(*rs, func(q request) bool {
+		return q.to == to.Box && q.mayTurnBack == mayTurnBack && q.chunks+r.count <= maxRunChunks
+	})
 	if at < 0 {
 		at = len(*rs)
-		*rs = append(*rs, request{to: to})
+		*rs = append(*rs, request{to: to.Box, mayTurnBack: mayTurnBack})
 	}
 	q := &(*rs)[at]
 	q.chunks += r.count
@@ -109,7 +114,11 @@ func (rs *requests) send(net peer.Network) {
 		for _, r := range q.runs {
 			body = r.append(body)
 		}
-		net.Send(q.to, peer.Message{Kind: peer.KindAskChunks, Body: body})
+		ask := peer.Message{Kind: peer.KindAskChunks, Body: body}
+		if q.mayTurnBack {
+			ask.Tag = peer.MayTurnBack()
+		}
+		net.Send(q.to, ask)
 	}
 	*rs = (*rs)[:0]
 }

@@ -119,6 +119,9 @@ type connection struct {
 	// These are guarded by Mesh.mu. ailingAt is when theirs last came to say that.
 	ours, theirs standing
 	ailingAt     time.Time
+
+	// The other end has said that it is late until lateUntil, and this one until saidLateUntil.
+	lateUntil, saidLateUntil liveness.Instant
 }
 
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {

@@ -63,7 +63,7 @@ func (m *Mesh) forward(n notice) {
 		c = m.nextHopLocked(n)
 		m.mu.Unlock()
 	}
-	if c != nil && c.send(n) {
+	if c != nil && (m.turnBack(n, c) || c.send(n)) {
 		return
 	}
 	m.mu.Lock()
@@ -145,6 +145,13 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 	if route == nil && msg.Kind == peer.KindStanding {
 		c.takeStanding(parseStanding(msg.Tag))
 		return true
+	}
+	if route == nil && msg.Kind == peer.KindLate {
+		c.takeLate(msg.Tag)
+		return true
+	}
+	if msg.Kind == peer.KindAskChunks && msg.Tag == peer.MayTurnBack() {
+		c.sayIfLate()
 	}
 	if route == nil {
 		return m.takeInline(c.peer, msg)

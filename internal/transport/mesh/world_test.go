@@ -36,7 +36,7 @@ type world struct {
 	position  object.Version
 	oneWay    func(a, b roster.Site) time.Duration
 	answers   []peer.Kind                              // are handled like kindOther
-	inline    func(*host, roster.Member, peer.Message) // if set, takes KindAskChunks and KindChunkData
+	inline    func(*host, roster.Member, peer.Message) // if set, takes KindAskChunks and its answers
 	warmBoxes int
 	window    int // if set, sockets between sites say that they may have so many bytes in flight
 	lossy     bool
@@ -134,7 +134,7 @@ func (w *world) start(credentials *identity.Credentials, other peer.Handler) *ho
 	}
 	if w.inline != nil {
 		h.chunks = make(chan peer.Message, 1024)
-		for _, kind := range []peer.Kind{peer.KindAskChunks, peer.KindChunkData} {
+		for _, kind := range []peer.Kind{peer.KindAskChunks, peer.KindChunkData, peer.KindTurnedBack} {
 			h.HandleInline(kind, func(from roster.Member, m peer.Message) { w.inline(h, from, m) })
 		}
 	}

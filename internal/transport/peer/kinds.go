@@ -14,6 +14,9 @@ const (
 	KindStanding
 )
 
+// A box's word that it is short of CPU.
+const KindLate Kind = 13
+
 // The ledger.
 const (
 	KindRaft Kind = 16 + iota
@@ -98,6 +101,7 @@ const (
 	KindConfirmClaim
 	KindHandover
 	KindUplinkQueue
+	KindTurnedBack
 )
 
 // What neighbouring sites hold, read and have learned.
@@ -181,7 +185,7 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindTurnedBack || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
 	case k >= KindOrder && k < KindParcel || k == KindGuesses || k == KindBooking || k == KindGossip || k == KindLessons:
 		return "placement"

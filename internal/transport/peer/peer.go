@@ -48,6 +48,10 @@ type Message struct {
 	Account Account
 }
 
+// MayTurnBack is the Tag of a KindAskChunks whose sender would rather ask elsewhere than wait for a
+// box that is short of CPU. Its Body may then come back as a KindTurnedBack, in the addressee's name.
+func MayTurnBack() [16]byte { return [16]byte{1} }
+
 // An Account is the memory that one message holds while it is handled. At first that is its Body.
 type Account interface {
 	// Hold adds to it until the Handler returns, and reports false if there is no room. Only the Handler's goroutine may call it.

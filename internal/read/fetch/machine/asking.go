@@ -84,6 +84,7 @@ type attempt struct {
 	Source
 	sent, renewed, due time.Duration
 	open, refused      bool
+	isPaidHedge        bool
 	flight             flight // for another site
 }
 
@@ -246,7 +247,12 @@ func (c *chooser) noteIgnored(a *attempt) {
 // noteOvertaken remembers the other sites' boxes that a later request has beaten. One that was only
 // late clears itself when its answer comes. One that sends nothing would otherwise stay the first
 // choice, and use up the hedges.
+//
+// A hedge that wins is given back, since the delay was not this box's or its uplink's.
 func (c *chooser) noteOvertaken(j *job, winner *attempt) {
+	if winner.isPaidHedge && j.asking() {
+		c.hedges = max(0, c.hedges-1)
+	}
 	for i := range j.attempts {
 		if a := &j.attempts[i]; a.open && !a.Mate && a.sent < winner.sent {
 			c.noteIgnored(a)
@@ -413,6 +419,7 @@ func (c *chooser) hedge(j *job, late *attempt) {
 		c.Stats.Hedges++
 		c.hurryRestOfStart(j, *late)
 		c.ask(j, from)
+		j.attempts[len(j.attempts)-1].isPaidHedge = isPaid
 	case isStalled && !isQueued && !j.found:
 		// Every source has been asked, perhaps through a relay that passes nothing on. A search
 		// asks the boxes themselves.

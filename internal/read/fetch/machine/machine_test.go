@@ -361,3 +361,19 @@ func TestOnlyChunksThatComePayForHedges(t *testing.T) {
 	s.want("ann", Start, 1).then("ask near for 1")
 	s.after(200*ms).then("ask far for 1", "doubt near")
 }
+
+func TestAHedgeIsGivenBackOnlyIfItWins(t *testing.T) {
+	for winner, wantNext := range map[roster.Box]int64{"far": 2, "near": 1} {
+		s := play(t, near, far)
+		s.hedges = hedgeBurst - 0.5
+		s.want("ann", Start, 0).then("ask near for 0")
+		s.after(40*ms).then("ask far for 0", "doubt near")
+		s.send(winner, 0, bytesOf(0)).then("give ann 0")
+		s.send("near", 0, bytesOf(0)).then()
+		s.want("ann", Start, 1).effects()
+		s.after(200 * ms).effects()
+		if s.Stats.Hedges != wantNext {
+			t.Errorf("when %s won, there were %d hedges, want %d", winner, s.Stats.Hedges, wantNext)
+		}
+	}
+}
