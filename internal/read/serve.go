@@ -18,6 +18,9 @@ const siteFirst = 10 * time.Millisecond
 // bytesFirst is how long a read that is all start has for its bytes to come, before anyone is asked whether they will. They settle that by coming.
 const bytesFirst = 100 * time.Millisecond
 
+// lagTurns is how often those bytes wait for a processor on their way through the site.
+const lagTurns = 4
+
 // serve answers with a choice of a.Record, within a limit, or fails with locate.ErrUnreachable.
 func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
 	a.Encoding = c.stored
@@ -79,7 +82,7 @@ func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 	defer cancel()
 	var delay time.Duration
 	if !c.decoded && needs.Span == c.span && c.span == c.span.Start() {
-		delay = bytesFirst
+		delay = bytesFirst + lagTurns*s.Clock.Lag()
 		c.needs.AtHand = cancel
 	}
 	go func() {

@@ -106,6 +106,9 @@ type Gate struct {
 	// any.
 	shedFirstTryAt time.Time
 
+	// dwindledAt is when a lasting overload became a trickle.
+	dwindledAt time.Time
+
 	stalled    bool      // the last lag was at least shortWait
 	rationedAt time.Time // when rationing was last needed
 	lateTurns  int       // how many requests in a row have been taken up too late
@@ -396,7 +399,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.limited.Store(g.limit > 0)
 	g.admitLocked()
 	g.dropLateLocked()
-	if g.limit == 0 || g.isTrickleLocked() {
+	if g.hasFloodDwindledLocked() || g.limit == 0 {
 		g.shedding.Store(false)
 		g.owed = 0
 	}

@@ -34,3 +34,11 @@ func (o *offered) perSecond(now time.Time) float64 {
 }
 
 func (g *Gate) isTrickleLocked() bool { return g.offered.perSecond(time.Now()) < g.Trickle }
+
+// hasFloodDwindledLocked reports whether a lasting overload has been only a trickle for a calmSpell. Call it at each Adjust.
+func (g *Gate) hasFloodDwindledLocked() bool {
+	if !g.Shedding() || !g.isTrickleLocked() {
+		g.dwindledAt = time.Now()
+	}
+	return time.Since(g.dwindledAt) >= calmSpell
+}

@@ -83,6 +83,7 @@ func Open(cfg Config) *Delivery {
 		Copysets: cfg.Copysets,
 		OnFloor:  copies.OnFloor,
 		Queued:   func(box roster.Box, asked time.Time) bool { return d.Fetcher.Queued(box, asked) },
+		Backlog:  func(asked time.Time) time.Duration { return d.Fetcher.Backlog(asked) },
 	})
 	d.Engine = engine.New(engine.Config{
 		Orders: cfg.Orders,

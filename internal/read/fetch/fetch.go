@@ -137,6 +137,7 @@ func (f *Fetcher) step(event func(now time.Duration)) {
 	now := time.Since(f.born)
 	event(now)
 	f.machine.LimitSpeed(f.Catalog.Roster().Venue(f.self.Site).UplinkBytesPerSecond(), now)
+	f.machine.NoteLag(f.Clock.Lag())
 	effects := f.machine.Flush(now)
 	for _, ask := range effects.Asks {
 		if ask.To.Role == machine.Feeder {

@@ -28,11 +28,13 @@ const (
 	lossAllowance = 1500 * time.Millisecond
 	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then is busy, and not out of reach.
 	longestQuestion = 3 * version.VisibleIn
+	// leastJam is a backlog for which a read is given more time than a search then takes.
+	leastJam = 3 * time.Second
 	// recheckInterval is how often a question reads the adaptive timeout again. That estimate decays quickly, so rarer looks would miss its peak.
 	recheckInterval = 4 * liveness.Turn
 	// firstRetry is the pause after a question's first quick failure. It doubles, so a box that refuses connections is dialled three times.
 	firstRetry = 2 * liveness.Turn
-	// silentTry is how long a failed try must have lasted to have met silence, with its first packet sent twice.
+	// silentTry is how long the box must have listened to a failed try, for that to have met silence, with its first packet sent twice.
 	silentTry = 1200 * time.Millisecond
 	// renewAfter is the age at which a reader has evidence renewed in the background. It leaves time to finish before the evidence expires.
 	renewAfter = version.EvidenceLife - 2*time.Second
@@ -95,9 +97,23 @@ func (l *Locator) ask(ctx context.Context, box roster.Box, q question) (answer, 
 
 // askBriefly puts a question once, by whatever way is open, and allows it half of the usual time.
 func (l *Locator) askBriefly(ctx context.Context, box roster.Box, q question) (answer, error) {
-	ctx, cancel := l.withPatience(ctx, box, func(patience, _ time.Duration) time.Duration { return patience / 2 })
+	asked := time.Now()
+	ctx, cancel := l.withPatience(ctx, box, func(patience, _ time.Duration) time.Duration { return patience/2 + l.jam(asked) })
 	defer cancel()
 	return l.exchange(ctx, box, peer.Message{Body: wire.Encode(q)})
+}
+
+// jam is how long a choked uplink may keep an answer, or zero. A question that is only waiting there is no
+// reason for a dial, or for more questions: they would join the same queue. The read has several times as long.
+func (l *Locator) jam(asked time.Time) time.Duration {
+	if l.Backlog == nil {
+		return 0
+	}
+	backlog := l.Backlog(asked)
+	if backlog < leastJam {
+		return 0
+	}
+	return min(backlog, version.VisibleIn)
 }
 
 // askDirectly puts a question until it is answered or has had its time. A failure is not believed sooner than
@@ -129,7 +145,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if _, refusal := errors.AsType[*object.Refusal](err); refusal {
 			refused = true
 		}
-		if time.Since(began) >= silentTry {
+		if l.Liveness.Since(began) >= silentTry {
 			l.awaitHeal(calling, box)
 		}
 		sleep.For(calling, pause-time.Since(began))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -62,4 +63,58 @@ func TestAQuestionThatMetSilenceBeyondAKnownCutIsPutAgainOnlyAtTheHeal(t *testin
 			}
 		})
 	}
+}
+
+// A pausingContext keeps the first that waits on it from running for a while.
+type pausingContext struct {
+	context.Context
+	pause time.Duration
+}
+
+func (c *pausingContext) Done() <-chan struct{} {
+	time.Sleep(c.pause)
+	c.pause = 0
+	return c.Context.Done()
+}
+
+func TestADialThatFailedWhileTheBoxWasPausedIsMadeAgainBeyondAKnownCut(t *testing.T) {
+	const dial = 1400 * time.Millisecond
+	inTown(t, 3, func(t *testing.T, w *town) {
+		l := w.locators[reader]
+		net := &cutNet{Network: l.Net, failsAfter: dial, healsAt: time.Now().Add(time.Hour)}
+		l.Net = net
+		go l.Liveness.Run(&pausingContext{Context: t.Context(), pause: dial}, func(time.Duration) bool { return false })
+		if _, err := l.askDirectly(t.Context(), firstHolder, nil); err != errSilent || net.dials.Load() != 2 {
+			t.Errorf("%d dials gave %v", net.dials.Load(), err)
+		}
+	})
+}
+
+// A chokedNet shares every connection, and brings each answer after a queue.
+type chokedNet struct {
+	peer.Network
+	queue time.Duration
+	dials atomic.Int64
+}
+
+func (n *chokedNet) Link(roster.Box) peer.Link { return peer.Link{Shared: true} }
+
+func (n *chokedNet) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	if m.Direct {
+		n.dials.Add(1)
+	}
+	sleep.For(ctx, n.queue)
+	return n.Network.Call(ctx, to, m)
+}
+
+func TestAQuestionThatWaitsInAChokedUplinkCausesNoDial(t *testing.T) {
+	inTown(t, 3, func(t *testing.T, w *town) {
+		l := w.locators[reader]
+		net := &chokedNet{Network: l.Net, queue: 4 * time.Second}
+		l.Net = net
+		l.Backlog = func(time.Time) time.Duration { return net.queue }
+		if _, err := l.ask(t.Context(), firstHolder, nil); err != nil || net.dials.Load() > 0 {
+			t.Errorf("%d dials gave %v", net.dials.Load(), err)
+		}
+	})
 }

@@ -69,6 +69,8 @@ type Config struct {
 	Leads func(name object.Name, piece int) []roster.Member
 	// Queued reports whether the answer to a question, put to a box in another site, seems to be waiting behind this site's own chunks.
 	Queued func(box roster.Box, asked time.Time) bool
+	// Backlog, if set, is about how long the uplink may keep what was asked for at some time.
+	Backlog func(asked time.Time) time.Duration
 }
 
 // A Locator finds copies for one box.

@@ -55,7 +55,7 @@ func (s *search) askFloorThenTrustedHolders() {
 		s.askTrustedHolders(true)
 	}
 	s.askAllKnown()
-	s.wait(s.Liveness.Patience() / 2)
+	s.wait(s.Liveness.Patience()/2 + s.jam(time.Now()))
 	s.askTrustedHolders(s.pending == 0)
 	s.wait(0)
 	switch {

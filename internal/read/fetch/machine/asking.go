@@ -47,6 +47,9 @@ const (
 	// A Tick looks at every job, and every late job asks for Ticks. So that thousands don't keep a
 	// box too busy to end them, the next waits restPerLateJob for each that is long overdue.
 	restPerLateJob = 100 * time.Microsecond
+	// A box that has waited over slack for its processor allows each answer lagTurns such waits, up to
+	// renewAfter. The answer has as many on its way through the site, whose other boxes are often as late.
+	lagTurns = 4
 	// switchCost must be saved by taking a read's next chunk from another box, since that is
 	// another request.
 	switchCost = 2 * time.Millisecond
@@ -290,11 +293,16 @@ func (c *chooser) ask(j *job, from Source) {
 		c.book(j, from)
 		c.wakeAt(c.now + reportGap)
 	}
-	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience()
+	a.due = c.now + 2*min(expected, leadWait) + slack + j.priority.patience() + c.ownDelay
 	c.wakeAt(a.due)
 	j.attempts = append(j.attempts, a)
 	c.last = from.Box
 	c.send(j, from)
+}
+
+// NoteLag takes how long work has lately waited to run at this box. Call it before each Flush.
+func (m *Machine) NoteLag(lag time.Duration) {
+	m.ownDelay = min(lagTurns*max(0, lag-slack), renewAfter)
 }
 
 func (c *chooser) send(j *job, to Source) {

@@ -188,6 +188,7 @@ type Machine struct {
 	ignoredBy  map[roster.Box]time.Duration
 	hedges     float64       // what has been spent of the budget
 	nextTrial  time.Duration // when a stalled request may next be hedged with no budget and no evidence
+	ownDelay   time.Duration // what the box's own lateness adds to each answer
 	restsUntil time.Duration // no Tick is asked for before then
 	// backlog is the longest that a box has lately taken over the start of a read that it did send, and backlogAt is when that came.
 	backlog, backlogAt time.Duration

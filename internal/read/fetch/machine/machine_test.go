@@ -377,3 +377,11 @@ func TestAHedgeIsGivenBackOnlyIfItWins(t *testing.T) {
 		}
 	}
 }
+
+func TestABoxThatIsLateItselfWaitsLongerBeforeItProbesOrHedges(t *testing.T) {
+	s := play(t, near, far)
+	s.NoteLag(110 * ms)
+	s.want("ann", Start, 0).then("ask near for 0")
+	s.after(400 * ms).then()
+	s.after(40*ms).then("ask far for 0", "doubt near")
+}
