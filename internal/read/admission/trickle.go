@@ -12,8 +12,8 @@ import (
 const (
 	// Trickle is so many small reads a second as take a few hundredths of a core.
 	Trickle = 100
-	// A read counts once more for each bytesPerRead, which cost as much to send as it does to begin.
-	bytesPerRead = 256 << 10
+	// A read counts once more for each bytesPerRead, which cost as much to fetch and send as it does to begin.
+	bytesPerRead = 64 << 10
 	// offeredMemory is the time over which the rate is averaged.
 	offeredMemory = 2 * time.Second
 )
