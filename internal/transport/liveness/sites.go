@@ -15,6 +15,9 @@ const favour = 16
 //
 // The zero value is ready. Its methods need the caller's lock.
 type Sites struct {
+	// ProbeGap is the least time between probes of a site that nothing awaits, unless this box is cut off.
+	ProbeGap time.Duration
+
 	bySite map[roster.Site]*Site
 	// cutAt is when most other sites were found silent, or zero. Every site that has not been heard since is presumed silent too.
 	cutAt time.Time
@@ -149,6 +152,8 @@ func (s *Sites) NextProbe(now time.Time, awaited map[roster.Site]bool) (next ros
 		isHeardOf := record.heardOfAt.After(record.markedAt) && record.heardOfAt.After(record.probedAt)
 		if awaited[site] || isHeardOf {
 			overdue *= favour
+		} else if !s.CutOff() && min(now.Sub(record.probedAt), now.Sub(record.markedAt)) < s.ProbeGap {
+			continue
 		}
 		if !ok || overdue > mostOverdue {
 			next = site

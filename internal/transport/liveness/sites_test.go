@@ -31,3 +31,31 @@ func TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds(t *testing.T) {
 	}
 	knownbug.Expect(t, "lone-heal-is-noticed-late", symptom)
 }
+
+func TestASilentSiteIsProbedOnlyOnceInTheGapUnlessItIsAwaitedOrThisBoxIsCutOff(t *testing.T) {
+	const turns = 100
+	for name, c := range map[string]struct {
+		isAwaited, isCutOff bool
+		want                int
+	}{
+		"neither": {want: turns / 10},
+		"awaited": {isAwaited: true, want: turns},
+		"cut off": {isCutOff: true, want: turns},
+	} {
+		began := time.Now()
+		sites := Sites{ProbeGap: 10 * time.Second}
+		sites.Mark("north", began)
+		if c.isCutOff {
+			sites.Sampled([]roster.Site{"north"}, began, began)
+		}
+		probes := 0
+		for turn := range time.Duration(turns) {
+			if _, isDue := sites.NextProbe(began.Add((turn+1)*time.Second), map[roster.Site]bool{"north": c.isAwaited}); isDue {
+				probes++
+			}
+		}
+		if probes != c.want {
+			t.Errorf("%s: %d probes, want %d", name, probes, c.want)
+		}
+	}
+}

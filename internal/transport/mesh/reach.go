@@ -27,6 +27,9 @@ const (
 	// relayedGrace is how long a late box's own answer may stand in for a probe that would have to be
 	// relayed, and so cost up to six messages.
 	relayedGrace = 200 * time.Millisecond
+	// Every box may find the same site silent, and it may only be starved, or starting. So each box in a large
+	// network adds probeGapPerBox between probes, and the site gets at most 100 a second. It dials its peers when it is back.
+	probeGapPerBox = 10 * time.Millisecond
 	// headStart is how long after a heal the ledger and readers have the uplink, before the plan is reopened.
 	headStart = tick
 )
@@ -264,6 +267,7 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 		l.soughtAt = now
 		m.seekLocked(l, now)
 	}
+	m.sites.ProbeGap = time.Duration(len(m.roster.Members())-DefaultWarmBoxes) * probeGapPerBox
 	if site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked()); marked && len(m.roster.In(site)) > 0 {
 		m.seekLocked(m.contactLocked(site), now)
 	}
