@@ -95,7 +95,7 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 		return "", err
 	}
 	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
-	for _, m := range peer.SlowLast(k.cfg.Net, custody.RankTrustedHolders(others, reservationKey(draft.Upload))) {
+	for _, m := range peer.LateLast(k.cfg.Net, custody.RankTrustedHolders(others, reservationKey(draft.Upload))) {
 		reply, _ := k.ask(ctx, m.Box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
 		if reply.IsReserved {
 			return m.Box, nil

@@ -44,7 +44,11 @@ func (r *race) finished(m roster.Member, took time.Duration) {
 // straggles judges a holder that has taken so long, finished or not, and if so has the network probe it.
 func (r *race) straggles(m roster.Member, took time.Duration) bool {
 	rtt, _ := r.cfg.Net.RTT(m.Site)
-	if r.best == 0 || took <= r.scaledByLoad(straggleFactor*r.best+straggleTrips*rtt+r.grace) {
+	allowed := straggleFactor*r.best + straggleTrips*rtt + r.grace
+	if !r.cfg.Net.Link(m.Box).Late { // or the uploads that it holds up would excuse it
+		allowed = r.scaledByLoad(allowed)
+	}
+	if r.best == 0 || took <= allowed {
 		return false
 	}
 	r.cfg.Net.Straggled(m.Box, int(min(r.bytes, peer.MaxBodyBytes)))

@@ -103,3 +103,30 @@ func TestPublishesThatAllFailAskFewMoreBoxesThanThoseThatSucceed(t *testing.T) {
 		n.Publish(30, 1000)
 	})
 }
+
+func TestABusyPublisherGoesRoundAHolderThatSaysThatItIsLate(t *testing.T) {
+	scenario(t, 10, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		n.Publish(50, 2000)
+		slowDown(n, "s4-0")
+		n.SetLate("s4-0")
+		var waited atomic.Int64
+		var publishing sync.WaitGroup
+		for range 400 {
+			upload := n.Upload(2000)
+			publishing.Go(func() {
+				began := time.Now()
+				if _, err := n.Try("s0-0", upload); err != nil {
+					t.Error(err)
+				}
+				if time.Since(began) > 2*time.Second {
+					waited.Add(1)
+				}
+			})
+			time.Sleep(25 * time.Millisecond)
+		}
+		publishing.Wait()
+		if waited.Load() > 0 {
+			t.Errorf("%d publishes waited for it", waited.Load())
+		}
+	})
+}

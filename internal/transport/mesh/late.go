@@ -11,19 +11,42 @@ import (
 // has no connection by which to learn of it. So a box that is late says so, to whichever box has just
 // brought it a request for chunks. That one then turns such requests back, if their senders have
 // another source. They lose a hop inside their own site, and the late box is spared the work.
+// It says so to publishers and trusted holders too, who can then give their copies to another.
 
 const (
 	// A box is late from lateLag on, which is more than any other holder would add to a read.
-	lateLag = 100 * time.Millisecond
+	lateLag = 50 * time.Millisecond
 	// Its word lasts lateLifeFactor times its lag, up to longestLateLife. The next request then finds out.
-	lateLifeFactor  = 50
+	lateLifeFactor  = 100
 	longestLateLife = 20 * time.Second
 )
 
 func (m *Mesh) isLate() bool { return m.cfg.Liveness.Lag() >= lateLag }
 
-// sayIfLate answers a request's arrival. It runs on the connection's reader.
-func (c *connection) sayIfLate() {
+// isTheirsLate reports whether the other end says that it is late. A box that is late itself
+// disregards that, since the rest may be no better.
+func (c *connection) isTheirsLate() bool {
+	return time.Until(c.lateUntil.Load()) > 0 && !c.mesh.isLate()
+}
+
+// isWorthAWord reports whether the sender of a message could have turned to another box.
+func isWorthAWord(m peer.Message) bool {
+	switch m.Kind {
+	case peer.KindStage, peer.KindKeep, peer.KindKeptSurvey:
+		return true
+	}
+	return mayTurnBack(m)
+}
+
+func mayTurnBack(m peer.Message) bool {
+	return m.Kind == peer.KindAskChunks && m.Tag == peer.MayTurnBack()
+}
+
+// sayIfLate answers a message's arrival. It may run on the connection's reader.
+func (c *connection) sayIfLate(m peer.Message) {
+	if !isWorthAWord(m) {
+		return
+	}
 	lag := c.mesh.cfg.Liveness.Lag()
 	now := time.Now()
 	if lag < lateLag || now.Before(c.saidLateUntil.Load()) {
@@ -42,10 +65,9 @@ func (c *connection) takeLate(tag [16]byte) {
 	c.lateUntil.Store(time.Now().Add(min(life, longestLateLife)))
 }
 
-// turnBack returns a notice to its sender, if it may be and its next hop is late, and reports
-// whether it did. A box that is late itself passes it on, since the other sources may be no better.
+// turnBack returns a notice to its sender, if it may be and its next hop is late, and reports whether it did.
 func (m *Mesh) turnBack(n notice, next *connection) bool {
-	if n.Kind != peer.KindAskChunks || n.Tag != peer.MayTurnBack() || !time.Now().Before(next.lateUntil.Load()) || m.isLate() {
+	if !mayTurnBack(n.Message) || !next.isTheirsLate() {
 		return false
 	}
 	back := peer.Message{Kind: peer.KindTurnedBack, Body: n.Body}

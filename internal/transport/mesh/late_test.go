@@ -77,3 +77,16 @@ func TestALateBoxTurnsNothingBack(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublisherLearnsFromAHolderThatItIsLate(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		holder := s.farGateway.member.Box
+		s.farGateway.makeLate(t)
+		_, _ = s.gateway.Call(t.Context(), holder, peer.Message{Kind: peer.KindStage}) // which it has no handler for
+		time.Sleep(time.Second)
+		if link := s.gateway.Link(holder); !link.Late || link.Unfit() {
+			t.Errorf("the link is %+v", link)
+		}
+	})
+}

@@ -125,6 +125,7 @@ type connection struct {
 }
 
 func (c *connection) Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error) {
+	c.sayIfLate(m)
 	from := c.peer
 	if route != nil {
 		e, _ := parseEnvelope(route) // Take has checked it

@@ -150,9 +150,7 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		c.takeLate(msg.Tag)
 		return true
 	}
-	if msg.Kind == peer.KindAskChunks && msg.Tag == peer.MayTurnBack() {
-		c.sayIfLate()
-	}
+	c.sayIfLate(msg)
 	if route == nil {
 		return m.takeInline(c.peer, msg)
 	}

@@ -114,6 +114,9 @@ type Link struct {
 	// Aside is whether the box itself has asked to be passed over, because it is stopping or its site-mates find it slow.
 	// Every box that is connected to it is told, so they agree on this.
 	Aside bool
+	// Late is whether the box has lately said that it is short of CPU, and this one is not. That can
+	// change in seconds, so it may decide who gets one piece of work, and never who has a role.
+	Late bool
 }
 
 // Unfit reports whether to pass the box over for a role, if there is another to take it.

@@ -33,6 +33,7 @@ type Box struct {
 	ignored  map[roster.Box]time.Time
 	resumed  chan struct{} // nil unless paused
 	slow     bool
+	late     bool
 	// slowUntil has the boxes that have straggled.
 	slowUntil map[roster.Box]time.Time
 }
@@ -207,7 +208,8 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	}
 	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
 	slow := running && w.boxes[to].slow
-	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow || b.findsSlowLocked(to), Aside: slow}
+	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow || b.findsSlowLocked(to), Aside: slow,
+		Late: running && w.boxes[to].late}
 }
 
 // answersLocked reports whether a probe of another box would be answered now.

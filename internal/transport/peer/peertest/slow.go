@@ -16,6 +16,13 @@ func (w *World) SetSlow(box roster.Box, slow bool) {
 	w.boxes[box].slow = slow
 }
 
+// SetLate has every Link to a box say that it is Late, until it is restarted. It delays no message.
+func (w *World) SetLate(box roster.Box) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.boxes[box].late = true
+}
+
 // Straggled implements peer.Network. A World holds no trials, so a box of another site that answers is Slow for slowFor.
 func (b *Box) Straggled(to roster.Box, _ int) {
 	w := b.world
