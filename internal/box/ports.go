@@ -23,6 +23,7 @@ type ports struct {
 	room           connlimit.Shares
 	peer           net.Listener
 	web, s3, admin *server.Server     // s3 may be nil
+	http3          *server.HTTP3      // the web port's UDP side; nil for plain HTTP
 	redirect       *server.Server     // may be nil
 	dns            *steer.DNSPort     // may be nil
 	certificates   *certificate.Store // nil for plain HTTP

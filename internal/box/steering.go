@@ -52,6 +52,7 @@ func (b *box) wireSteering() error {
 		_, isBucket := b.ledger.BucketAt(host)
 		return isBucket
 	}
+	responder.HTTP3Port = b.http3Port
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil
 }

@@ -56,6 +56,9 @@ func bucket(in *invocation) *cobra.Command {
 	// Keeps publishes going when the trusted disks are full. Off, since a version with no trusted copy is lost with three ordinary boxes.
 	// Turn it on for what can be made again, such as live video. The gain was not measured: journal/keepers.md.
 	allowUnkept := flags.Bool("allow-unkept", false, "acknowledge a publish though no trusted box has room for it; undo it with --allow-unkept=false")
+	// Takes a returning rider's small read from three round trips to one. Off, since a read costs several times the CPU, and a large one
+	// is slower on a lossy link. Turn it on for names that serve pages and small objects, and not video: journal/http3.md.
+	http3 := flags.Bool("http3", false, "offer HTTP/3 at the bucket's host names, on UDP at the riders' port; undo it with --http3=false")
 	// Let the bucket's services keep state and call other servers. Off, since any caller can then fill the bucket or load that server, and
 	// the services no longer run on ordinary boxes. Turn them on for a service that needs them: journal/services-that-remember.md.
 	writable := flags.StringArray("writable", nil, "let the bucket's services write the keys that begin with this, which become private; repeat it to give all of several")
@@ -79,6 +82,7 @@ func bucket(in *invocation) *cobra.Command {
 			Private:       cmp.Or(given(cmd, "private", *private), given(cmd, "public", !*public)),
 			ExpireAfterMs: given(cmd, "expire-after", expireAfter.Milliseconds()),
 			NoCookie:      cmp.Or(given(cmd, "no-cookie", *noCookie), given(cmd, "cookie", !*cookie)),
+			HTTP3:         given(cmd, "http3", *http3),
 			PinnedRanges:  given(cmd, "pinned-ranges", *pinnedRanges),
 			AllowUnkept:   given(cmd, "allow-unkept", *allowUnkept),
 			QuotaBytes:    given(cmd, "quota", quotaBytes),
@@ -142,6 +146,9 @@ func printBuckets(w io.Writer, buckets map[string]object.BucketReport) {
 		}
 		if b.AllowUnkept {
 			access += ",allow-unkept"
+		}
+		if b.HTTP3 {
+			access += ",http3"
 		}
 		if b.ExpireAfterMs > 0 {
 			expiry = b.ExpireAfter().String()

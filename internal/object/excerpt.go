@@ -90,12 +90,13 @@ func (b BucketTerms) ReadsAlike(other BucketTerms) bool {
 	return reflect.DeepEqual(b.forReaders(), other.forReaders())
 }
 
-// forReaders leaves out what bears only on writes, and the positions of changes.
+// forReaders leaves out what bears only on writes or on connections, and the positions of changes.
 func (b BucketTerms) forReaders() BucketTerms {
 	b.Settings.QuotaBytes = 0
 	b.Settings.ExpireAfterMs = 0
 	b.Settings.ExpiryName = ""
 	b.Settings.AllowUnkept = false
+	b.Settings.HTTP3 = false
 	b.Settings.Release = 0
 	b.Settings.FallbackSince = 0
 	b.Settings.IndexSince = 0

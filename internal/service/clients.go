@@ -42,7 +42,7 @@ func newClients() *clients {
 }
 
 // enter describes a client whose request is whole. Call leave before it is answered.
-func (c *clients) enter(box roster.Box, client api.Peer, position object.Version) *transact.Client {
+func (c *clients) enter(box roster.Box, client api.Peer, position object.Version, mayWrite bool) *transact.Client {
 	place := client.Place()
 	described := &transact.Client{
 		Box:     box,
@@ -50,7 +50,10 @@ func (c *clients) enter(box roster.Box, client api.Peer, position object.Version
 		ID:      rand.Uint64(),
 		Opened:  place.Opened.Sub(c.started),
 		Arrived: place.Arrived.Sub(c.started),
-		Fence:   api.FenceOf(client, position).Position,
+		Fence:   min(client.Limit(position), client.Fence()),
+	}
+	if mayWrite { // the look may take a round trip. Without it, a call that writes after all is looked at then
+		described.Fence = api.FenceOf(client, position).Position
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -58,10 +61,10 @@ func (c *clients) enter(box roster.Box, client api.Peer, position object.Version
 	return described
 }
 
-func (c *clients) leave(id uint64) (wasWaiting bool) {
+func (c *clients) leave(id uint64, client api.Peer) (wasWaiting bool) {
+	wasWaiting = client.IsWaitingAt(0) // which may wait for the client, and so is not under the lock
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	wasWaiting = c.inHand[id].IsWaitingAt(0)
 	if !wasWaiting {
 		c.unanswered.Add(id, struct{}{})
 	}
@@ -75,10 +78,11 @@ func (c *clients) look(_ context.Context, from roster.Member, q clientQuestion) 
 		return transact.Presence{}, object.Refuse(object.Forbidden, "only a trusted box may ask about a call's client")
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	client, isInHand := c.inHand[q.ID]
+	wasUnanswered := c.unanswered.Contains(q.ID)
+	c.mu.Unlock()
 	if !isInHand {
-		return transact.Presence{HasLeft: c.unanswered.Contains(q.ID)}, nil
+		return transact.Presence{HasLeft: wasUnanswered}, nil
 	}
 	fence := api.FenceOf(client, q.Position)
 	return transact.Presence{Fence: fence.Position, IsWaiting: fence.IsAwaited, HasLeft: !fence.IsAwaited}, nil

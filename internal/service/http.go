@@ -198,9 +198,9 @@ func (s *Services) awaitBeforeBody(w http.ResponseWriter, r *http.Request, q api
 
 // dispatchFor dispatches a call, and meanwhile answers for its client.
 func (s *Services) dispatchFor(ctx context.Context, client api.Peer, c call) (result, api.Source) {
-	c.Client = s.clients.enter(s.Net.Self().Box, client, s.Catalog.Position())
+	c.Client = s.clients.enter(s.Net.Self().Box, client, s.Catalog.Position(), c.KnowsPowers)
 	r, source := s.dispatch(ctx, c)
-	if wasWaiting := s.clients.leave(c.Client.ID); !wasWaiting && r.Reason == 0 && c.KnowsPowers {
+	if wasWaiting := s.clients.leave(c.Client.ID, client); !wasWaiting && r.Reason == 0 && c.KnowsPowers {
 		// It may have closed only its own side. Its next call is then fenced by how far this box had got when that came.
 		ctx, cancel := context.WithTimeout(ctx, catchUpWait)
 		defer cancel()

@@ -158,6 +158,12 @@ func (g *Gate) Shown(bucket string) object.Shown {
 	return g.cfg.Shown(bucket, max(g.asOf, g.cfg.Position()))
 }
 
+// MayAdmit reports whether a proof has anything for which admit could let a read in.
+func MayAdmit(p api.Proof) bool {
+	_, hasLink := inQuery(p.RawQuery)
+	return hasLink || p.Grant != nil || p.Authorization != "" || strings.Contains(p.Cookies, cookiePrefix)
+}
+
 // admit also reports whether it was a link that covered the name. What a request says outright counts before its cookies.
 func (g *Gate) admit(name object.Name, p api.Proof) (byLink bool, err error) {
 	if text, found := inQuery(p.RawQuery); found {

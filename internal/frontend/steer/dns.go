@@ -28,6 +28,8 @@ type Responder struct {
 	// IsBucket reports whether a name is a bucket's, and BucketHosts lists all such names.
 	IsBucket    func(host string) bool
 	BucketHosts func() []string
+	// HTTP3Port is the port at which a name is served over HTTP/3, or zero. It may be nil.
+	HTTP3Port func(host string) uint16
 	// NameServers may be empty. Each zone's one server is then this box, at Listening, or else at its riders' addresses.
 	NameServers []NameServer
 	Listening   netip.Addr
@@ -73,6 +75,8 @@ func (r Responder) resolve(m *dns.Msg, asker rider) (isTailored bool) {
 		return m.Rcode == dns.RcodeSuccess
 	case q.Qtype == dns.TypeTXT && strings.HasPrefix(host, challengeLabel):
 		r.addChallenges(m, host, zone)
+	case q.Qtype == dns.TypeHTTPS:
+		r.addHTTPS(m, host, zone)
 	case q.Qtype == dns.TypeSOA && host == zone:
 		m.Answer = []dns.RR{r.soa(zone, serversTTLS)}
 	case q.Qtype == dns.TypeNS && host == zone:
@@ -153,7 +157,7 @@ func (r Responder) deny(m *dns.Msg, host, zone string, ttl uint32) {
 // stop at the first that doesn't exist (RFC 8020). Far boxes' names are not known here, so any site's name is allowed for.
 func (r Responder) exists(host, zone string) bool {
 	isBelow := func(name string) bool { return isWithin(name, host) }
-	if r.leadsToAnyBox(host) || slices.ContainsFunc(r.serversOf(zone), func(s NameServer) bool { return isBelow(s.Host) }) {
+	if r.leadsToAnyBox(host) || r.isAboveHTTPSRecord(host) || slices.ContainsFunc(r.serversOf(zone), func(s NameServer) bool { return isBelow(s.Host) }) {
 		return true
 	}
 	label, _, _ := strings.Cut(host, ".")

@@ -9,6 +9,7 @@ package connlimit
 
 import (
 	"context"
+	"io"
 	"math/bits"
 	"net"
 	"sync"
@@ -64,7 +65,7 @@ func New(limits Limits) *Limiter {
 }
 
 // Admit takes a connection that holds some bytes, at another's cost if need be.
-func (c *Limiter) Admit(conn net.Conn, accepted time.Time, bytes int) *Slot {
+func (c *Limiter) Admit(conn io.Closer, accepted time.Time, bytes int) *Slot {
 	s := &Slot{limiter: c, conn: conn, Accepted: accepted, since: c.now()}
 	s.Kept, s.cancel = context.WithCancel(context.Background())
 	s.activeAt = s.since
@@ -93,6 +94,9 @@ func (c *Limiter) Churning() bool {
 	defer c.mu.Unlock()
 	return c.now() < c.calmAt
 }
+
+// Limits are what it was made with.
+func (c *Limiter) Limits() Limits { return c.limits }
 
 // FreeSlots is how many more connections the limit allows.
 func (c *Limiter) FreeSlots() int { return c.limits.Connections - int(c.open.Load()) }

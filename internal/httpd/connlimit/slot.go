@@ -2,8 +2,8 @@ package connlimit
 
 import (
 	"context"
+	"io"
 	"math"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +24,7 @@ type Slot struct {
 	Kept context.Context
 
 	limiter *Limiter
-	conn    net.Conn
+	conn    io.Closer
 	cancel  context.CancelFunc
 
 	mu sync.Mutex // taken after the limiter's

@@ -38,7 +38,8 @@ func (c *Limiter) SendAway(hasUnread func(net.Conn) bool) (left int) {
 		if sendAway != nil {
 			sendAway()
 		}
-		if s.isStill(hasUnread(s.conn)) {
+		socket, hasSocket := s.conn.(net.Conn)
+		if s.isStill(hasSocket && hasUnread(socket)) {
 			s.Close()
 		} else {
 			left++

@@ -10,18 +10,18 @@ import (
 )
 
 // Kept implements api.Client.
-func (x *Exchange) Kept() context.Context { return x.conn.Slot.Kept }
+func (x *Exchange) Kept() context.Context { return x.slot.Kept }
 
 // Hold implements api.Client.
 func (x *Exchange) Hold(bytes int) {
 	x.held.Add(int64(bytes))
-	x.conn.Slot.Hold(bytes)
+	x.slot.Hold(bytes)
 }
 
 // Vouch implements api.Client.
 func (x *Exchange) Vouch() {
 	x.vouched.Add(1)
-	x.conn.Slot.Vouch(1)
+	x.slot.Vouch(1)
 	x.conn.ExpectPublisher()
 }
 
@@ -32,7 +32,7 @@ func (x *Exchange) IsVouchedFor() bool { return x.vouched.Load() > 0 }
 func (x *Exchange) Unvouch() {
 	vouched := x.vouched.Swap(0)
 	if vouched > 0 {
-		x.conn.Slot.Vouch(-int(vouched))
+		x.slot.Vouch(-int(vouched))
 	}
 }
 
@@ -40,7 +40,7 @@ func (x *Exchange) Unvouch() {
 func (x *Exchange) Place() api.Place {
 	// promptly is how soon after its connection a request must come to count as having come with it.
 	const promptly = 100 * time.Millisecond
-	place := api.Place{Opened: x.conn.Slot.Accepted, Arrived: x.opened}
+	place := api.Place{Opened: x.slot.Accepted, Arrived: x.opened}
 	isFirst := !x.isMultiplexed && x.readable.IsZero()
 	if isFirst && place.Arrived.Sub(place.Opened) < promptly {
 		place.Arrived = place.Opened
@@ -51,11 +51,11 @@ func (x *Exchange) Place() api.Place {
 // noteArrival is for a request that may change something. It asks the kernel, since a box that was paused reads one long after it came.
 func (x *Exchange) noteArrival() {
 	position := x.port.Fences.Position()
-	if !x.conn.Socket.HungUp() {
-		raise(&x.conn.Slot.SeenOpen, position)
+	if x.conn.ShowsLeaving() && !x.conn.HungUp() {
+		raise(&x.slot.SeenOpen, position)
 	}
-	if x.conn.Socket.Received() > 0 { // or the kernel won't say
-		x.layUnread = max(0, x.conn.Socket.SinceData()-time.Since(x.opened))
+	if x.conn.HasReceived() {
+		x.layUnread = max(0, x.conn.SinceData()-time.Since(x.opened))
 	}
 }
 
@@ -72,7 +72,7 @@ func (x *Exchange) Limit(position object.Version) object.Version {
 
 // HasLeft implements api.Peer.
 func (x *Exchange) HasLeft() bool {
-	return x.stream.SaidGoodbye() || x.conn.Socket.HungUp() || x.Err() != nil
+	return x.stream.SaidGoodbye() || x.conn.HungUp() || x.Err() != nil
 }
 
 // Fence implements api.Peer. It is not the connection's present one in HTTP/2, where a look at
@@ -81,20 +81,24 @@ func (x *Exchange) Fence() object.Version {
 	if x.isMultiplexed {
 		return x.fence
 	}
-	return object.Version(x.conn.Slot.Fence.Load())
+	return object.Version(x.slot.Fence.Load())
 }
 
 // IsWaitingAt implements api.Peer.
 func (x *Exchange) IsWaitingAt(position object.Version) bool {
 	// A client that is found waiting may leave at once, and send its next write on a new connection.
 	x.port.Fences.Advance()
-	mayHaveLeft := x.stream.MayHaveLeft()
+	// Where only the client can say, that takes a round trip, and one answer does for all positions up to it.
+	isProven := !x.conn.ShowsLeaving() && uint64(position) <= x.slot.Fence.Load()
+	mayHaveLeft := !isProven && x.stream.MayHaveLeft()
 	if x.HasLeft() {
 		return false
 	}
-	raise(&x.conn.Slot.SeenOpen, position)
+	if !mayHaveLeft || x.conn.ShowsLeaving() {
+		raise(&x.slot.SeenOpen, position)
+	}
 	if !mayHaveLeft {
-		raise(&x.conn.Slot.Fence, position)
+		raise(&x.slot.Fence, position)
 	}
 	return !mayHaveLeft
 }
@@ -106,7 +110,7 @@ func raise(mark *atomic.Uint64, position object.Version) {
 }
 
 // SeenOpen implements api.Peer.
-func (x *Exchange) SeenOpen() object.Version { return object.Version(x.conn.Slot.SeenOpen.Load()) }
+func (x *Exchange) SeenOpen() object.Version { return object.Version(x.slot.SeenOpen.Load()) }
 
 // beforeAnswer matters to a request that may have changed something. Whatever its client sends after the answer may replace that.
 func (x *Exchange) beforeAnswer() {

@@ -1,16 +1,19 @@
 package exchange
 
 import (
+	"crypto/tls"
 	"io"
 	"net/http"
 	"runtime/debug"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/reply"
-	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -21,6 +24,24 @@ const (
 	// usualFields is the most for which a recycled Request keeps room.
 	usualFields = 64
 )
+
+// A Conn is a transport's side of a connection. Any goroutine may call its methods.
+type Conn interface {
+	Account() *connlimit.Slot
+	// Describe gives the client's address, and the state of TLS or nil.
+	Describe() (client string, state *tls.ConnectionState)
+	// HungUp reports whether the client is known to have closed the connection.
+	HungUp() bool
+	// ShowsLeaving reports whether that is known as soon as it has reached the box, even if the client was killed.
+	ShowsLeaving() bool
+	// SinceData is how long ago bytes last reached the box. HasReceived is false if the kernel won't say.
+	SinceData() time.Duration
+	HasReceived() bool
+	// ExpectPublisher is for a client that has shown a token, and may send many requests and close without reading.
+	ExpectPublisher()
+	// Handshaking is nil once the handshake is over. Until then a request may be a replay, and the channel is closed when it can't be.
+	Handshaking() <-chan struct{}
+}
 
 // A Stream is a protocol's side of one exchange.
 type Stream interface {
@@ -44,7 +65,8 @@ type Exchange struct {
 	Request *Request
 
 	port   *Port
-	conn   *wire.Conn
+	conn   Conn
+	slot   *connlimit.Slot
 	stream Stream
 	parts  *parts
 	// readable is the soonest that the request could have been read, and opened is when it was.
@@ -75,13 +97,14 @@ var spareParts = sync.Pool{New: func() any { return new(parts) }}
 
 // Open begins an exchange. Each of a connection's must be opened at a later time than the last, since that orders their writes.
 // readable is when the connection was last seen to have nothing to read, or zero.
-func (x *Exchange) Open(port *Port, conn *wire.Conn, stream Stream, readable, opened time.Time) {
+func (x *Exchange) Open(port *Port, conn Conn, stream Stream, readable, opened time.Time) {
 	x.port = port
 	x.conn = conn
+	x.slot = conn.Account()
 	x.stream = stream
 	x.readable = readable
 	x.opened = opened
-	x.fence = object.Version(conn.Slot.Fence.Load())
+	x.fence = object.Version(x.slot.Fence.Load())
 	x.parts = spareParts.Get().(*parts)
 	x.Request = &x.parts.request
 	x.parts.response.x = x
@@ -112,7 +135,7 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 	x.isDirect = x.isRead && reader != nil && len(r.Path) > 0 && r.Path[0] == '/' && reader.Takes(r.Path)
 	x.rationed = rationed
 	x.try = r.try()
-	if x.isRead && rationed > latePoll && (x.Err() != nil || x.conn.Socket.HungUp()) {
+	if x.isRead && rationed > latePoll && (x.Err() != nil || x.conn.HungUp()) {
 		return false
 	}
 	bytes := handlerBytes + r.HeaderBytes()
@@ -120,26 +143,26 @@ func (x *Exchange) Serve(rationed time.Duration) (isWhole bool) {
 		bytes += standardBytes + mappedBytes*len(r.Fields)
 	}
 	x.hasWholeRequest.Store(r.Body == nil)
-	x.conn.Slot.Begin(r.Body == nil)
+	x.slot.Begin(r.Body == nil)
 	x.Hold(bytes)
 	if !x.isRead {
 		x.noteArrival()
 		defer x.port.Fences.Attend()()
 	}
 	isWhole = x.handle() && x.parts.response.finish()
-	x.conn.Slot.Hold(-int(x.held.Swap(0)))
+	x.slot.Hold(-int(x.held.Swap(0)))
 	x.Unvouch()
 	if x.isSigned {
-		x.conn.Slot.Sign(-1)
+		x.slot.Sign(-1)
 	}
-	x.conn.Slot.End()
+	x.slot.End()
 	return isWhole
 }
 
 // Refuse answers a request that no frontend should see.
 func (x *Exchange) Refuse(status int) (isWhole bool) {
-	x.conn.Slot.Hold(handlerBytes)
-	defer x.conn.Slot.Hold(-handlerBytes)
+	x.slot.Hold(handlerBytes)
+	defer x.slot.Hold(-handlerBytes)
 	w := &x.parts.response
 	reply.Unreadable(w, status)
 	return w.finish()
@@ -151,10 +174,13 @@ func (x *Exchange) handle() (returned bool) {
 	defer func() {
 		fault := recover()
 		if fault != nil && fault != http.ErrAbortHandler {
-			x.port.Log.Error("a request panicked", "client", x.conn.Socket.RemoteAddr(), "err", fault, "stack", string(debug.Stack()))
+			client, _ := x.conn.Describe()
+			x.port.Log.Error("a request panicked", "client", client, "err", fault, "stack", string(debug.Stack()))
 		}
 		x.record()
 	}()
+	x.offerHTTP3(w)
+	x.holdBackEarlyProof()
 	if x.isDirect {
 		x.port.reader.ServeRead(x, w, x.Request)
 		if w.IsPassedOn {
@@ -169,6 +195,7 @@ func (x *Exchange) handle() (returned bool) {
 }
 
 func (x *Exchange) handleStandard(w *Response) {
+	x.mustOutlastHandshake()
 	w.isStandard = true
 	bare := x.Request.standard()
 	r := bare.WithContext(api.WithClient(x, x))
@@ -182,6 +209,20 @@ func (x *Exchange) handleStandard(w *Response) {
 	x.port.Handler.ServeHTTP(w, r)
 }
 
+// offerHTTP3 names the port that the client has dialled, which a router may have forwarded to another.
+func (x *Exchange) offerHTTP3(w *Response) {
+	if x.port.OffersHTTP3 == nil || !x.port.OffersHTTP3(x.Request) {
+		return
+	}
+	const lifetime = `"; ma=604800` // a week, since it is returning riders who gain
+	offer := `h3=":443` + lifetime
+	_, text, _ := strings.Cut(x.Request.First("Host"), ":")
+	if port, err := strconv.ParseUint(text, 10, 16); err == nil {
+		offer = `h3=":` + strconv.FormatUint(port, 10) + lifetime
+	}
+	w.Add("Alt-Svc", offer)
+}
+
 // A body tells the connection's slot of its progress and of its end, after which the client has done its part.
 type body struct {
 	from io.Reader
@@ -189,7 +230,7 @@ type body struct {
 }
 
 func (b body) Read(p []byte) (int, error) {
-	slot := b.x.conn.Slot
+	slot := b.x.slot
 	slot.AwaitClient(0)
 	n, err := b.from.Read(p)
 	slot.Resume(0)

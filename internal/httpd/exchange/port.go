@@ -1,5 +1,5 @@
 // Package exchange is one request and its answer, whatever protocol carries them. It charges the request to its connection,
-// gives it to the frontend, and records the answer. Packages h1 and h2 adapt their protocols to it.
+// gives it to the frontend, and records the answer. Packages h1, h2 and h3 adapt their protocols to it.
 //
 // A read that needs no waiting makes no map, goroutine or timer here.
 package exchange
@@ -54,6 +54,8 @@ type Config struct {
 	Record   Record
 	Timeouts Timeouts
 	Log      *slog.Logger
+	// OffersHTTP3 reports whether a request's host name is served over HTTP/3 too. It may be nil.
+	OffersHTTP3 func(*Request) bool
 }
 
 // A Port is where exchanges take place.

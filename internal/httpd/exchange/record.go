@@ -29,7 +29,7 @@ type bucketFinder interface {
 func (x *Exchange) record() {
 	w := &x.parts.response
 	status := w.Status()
-	x.conn.Slot.Answered(status == http.StatusServiceUnavailable)
+	x.slot.Answered(status == http.StatusServiceUnavailable)
 	if status >= http.StatusInternalServerError && x.Err() != nil { // a rider who closed a page is not the box's failure
 		status = tally.StatusClientLeft
 	}

@@ -138,6 +138,8 @@ func (r *Request) HeaderBytes() int {
 // Proto names the version of HTTP.
 func (r *Request) Proto() string {
 	switch {
+	case r.Major == 3:
+		return "HTTP/3.0"
 	case r.Major == 2:
 		return "HTTP/2.0"
 	case r.Minor == 0:
@@ -154,7 +156,7 @@ func (r *Request) standard() http.Request {
 			header.Add(f.Name, f.Value)
 		}
 	}
-	if r.Major == 2 && len(header["Cookie"]) > 1 {
+	if r.Major > 1 && len(header["Cookie"]) > 1 {
 		header.Set("Cookie", r.Joined("Cookie", "; "))
 	}
 	target, _ := url.ParseRequestURI(r.Target) // SetLine has checked it

@@ -145,21 +145,21 @@ func (w *Response) BodyBytes() int64 {
 
 // Speculative is for reply.Speculative.
 func (w *Response) Speculative() {
-	w.x.conn.Slot.WaitsForBox(false)
+	w.x.slot.WaitsForBox(false)
 	w.x.dismissAtStop()
 }
 
 // ForfeitGrace is for reply.Speculative too, when the version need not exist. The wait for it says nothing of the box.
 func (w *Response) ForfeitGrace() {
 	w.read.Wait = usage.NoWait
-	w.x.conn.Slot.ForfeitGrace()
+	w.x.slot.ForfeitGrace()
 }
 
 // Signed is for reply.Signed.
 func (w *Response) Signed() {
 	if !w.x.isSigned {
 		w.x.isSigned = true
-		w.x.conn.Slot.Sign(1)
+		w.x.slot.Sign(1)
 	}
 }
 

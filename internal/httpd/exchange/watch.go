@@ -68,12 +68,14 @@ func (x *Exchange) Err() error {
 
 // Value answers admission.Unread, once for each request. It may be asked long after the request was
 // read, as of one that was held through a cut. That time was not spent in the socket, and hundreds
-// of such reads would pass for a flood. It also answers api.TryKey and admission.Left, so every
-// door knows both.
+// of such reads would pass for a flood. It also answers api.TryKey, api.HandshakeKey and
+// admission.Left, so every door knows them.
 func (x *Exchange) Value(key any) any {
 	switch key {
 	case api.TryKey{}:
 		return int(x.try)
+	case api.HandshakeKey{}:
+		return x.conn.Handshaking()
 	case admission.Left{}:
 		return x.dropIfLeft()
 	}
@@ -88,7 +90,7 @@ func (x *Exchange) Value(key any) any {
 
 // dropIfLeft ends the context of a read whose client has left, ahead of the next poll.
 func (x *Exchange) dropIfLeft() (hasLeft bool) {
-	if x.isRead && !x.isCancelled.Load() && x.conn.Socket.HungUp() {
+	if x.isRead && !x.isCancelled.Load() && x.conn.HungUp() {
 		x.Cancel()
 	}
 	return x.isCancelled.Load()
@@ -105,7 +107,7 @@ func (x *Exchange) unread() time.Duration {
 	if atMost < plainlyPrompt || x.rationed > plainlyLate {
 		return x.rationed
 	}
-	return max(x.rationed, min(atMost, x.conn.Socket.SinceData()-time.Since(x.opened)))
+	return max(x.rationed, min(atMost, x.conn.SinceData()-time.Since(x.opened)))
 }
 
 // Cancel ends the context. Any goroutine may call it.
@@ -146,7 +148,7 @@ func (x *Exchange) pollLater(polls *sleep.Queue) {
 }
 
 func (x *Exchange) look() {
-	if x.hasWholeRequest.Load() && x.conn.Socket.HungUp() {
+	if x.hasWholeRequest.Load() && x.conn.HungUp() {
 		x.Cancel()
 	}
 	if x.port.IsStopping() && x.isRead && time.Since(x.opened) >= latePoll {

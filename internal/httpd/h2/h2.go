@@ -19,6 +19,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/httpd/fieldlist"
 	"harborline.example/tidewater/internal/httpd/wire"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/stack"
@@ -107,7 +108,7 @@ func (s *Server) Serve(w *wire.Conn, cipher uint16) {
 	c.framer.SetMaxReadFrameSize(frameBytes)
 	c.framer.SetReuseFrames()
 	c.decoder = hpack.NewDecoder(tableBytes, c.block.add)
-	c.decoder.SetMaxStringLength(maxBlockBytes)
+	c.decoder.SetMaxStringLength(fieldlist.MaxEncodedBytes)
 	err := c.greet(cipher)
 	if err != nil {
 		c.fail(err)

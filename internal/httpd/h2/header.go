@@ -2,37 +2,31 @@ package h2
 
 import (
 	"net"
-	"net/http"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
-	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/httpd/exchange"
-)
-
-const (
-	// maxListBytes bounds a header as HPACK counts it, which is 32 bytes more for each field. A longer one gets 431.
-	maxListBytes = exchange.MaxHeaderBytes + 1<<10
-	// maxBlockBytes bounds it as it is sent, with its frames' heads. A longer one ends the connection.
-	maxBlockBytes = 4 * exchange.MaxHeaderBytes
+	"harborline.example/tidewater/internal/httpd/fieldlist"
 )
 
 // A headerBlock is the header or trailer that is being read.
 type headerBlock struct {
 	id uint32
 	// opening is the stream that the block opens, or nil if it is a trailer.
-	opening                         *stream
-	endsStream                      bool
-	method, scheme, path, authority string
-	pseudoSeen                      uint8 // a bit for each of those
-	hasPlain, isMalformed           bool
-	sentBytes, listBytes            int
-	// thinner has been given thinnedBytes of cookies, as HPACK counts them.
-	thinner      session.Thinner
-	thinnedBytes int
+	opening    *stream
+	endsStream bool
+	fields     fieldlist.List
+	// sentBytes includes its frames' heads. Past fieldlist.MaxEncodedBytes, the connection is ended.
+	sentBytes int
 	// timer is set if the block takes more than one frame.
 	timer *time.Timer
+}
+
+// add takes a field from the decoder, which must see the whole block even if the request is refused.
+func (b *headerBlock) add(f hpack.HeaderField) {
+	b.fields.Add(exchange.Field{Name: f.Name, Value: f.Value})
 }
 
 func (c *conn) beginBlockLocked(f *http2.HeadersFrame) error {
@@ -40,9 +34,11 @@ func (c *conn) beginBlockLocked(f *http2.HeadersFrame) error {
 	if id%2 == 0 {
 		return errProtocol
 	}
-	c.block = headerBlock{id: id, endsStream: f.StreamEnded(), isMalformed: f.HasPriority() && f.Priority.StreamDep == id}
+	c.block = headerBlock{id: id, endsStream: f.StreamEnded()}
+	c.block.fields.IsMalformed = f.HasPriority() && f.Priority.StreamDep == id
 	if id > c.lastID {
 		c.block.opening = c.newStream(id)
+		c.block.fields.Request = c.block.opening.Request
 	}
 	if !f.HeadersEnded() {
 		slot := c.wire.Slot
@@ -67,7 +63,7 @@ func (c *conn) newStream(id uint32) *stream {
 func (c *conn) continueBlockLocked(fragment []byte, isLast bool) error {
 	b := &c.block
 	b.sentBytes += frameHeadBytes + len(fragment)
-	if b.sentBytes > maxBlockBytes {
+	if b.sentBytes > fieldlist.MaxEncodedBytes {
 		return errFlood
 	}
 	_, err := c.decoder.Write(fragment)
@@ -115,13 +111,13 @@ func (c *conn) takeTrailerLocked() error {
 	s := c.streams[b.id]
 	c.budget.spend(frameCost)
 	switch {
-	case s == nil && b.pseudoSeen != 0: // a request, on a stream that has been used or passed over
+	case s == nil && b.fields.HasPseudo(): // a request, on a stream that has been used or passed over
 		return errProtocol
 	case s == nil: // it may have crossed a reset
 		return nil
 	case s.isReceived:
 		return http2.StreamError{StreamID: b.id, Code: http2.ErrCodeStreamClosed}
-	case b.isMalformed || b.pseudoSeen != 0 || !b.endsStream:
+	case b.fields.IsMalformed || b.fields.HasPseudo() || !b.endsStream:
 		return http2.StreamError{StreamID: b.id, Code: http2.ErrCodeProtocol}
 	}
 	return s.body.completeLocked()
@@ -133,21 +129,16 @@ func (c *conn) openLocked(s *stream) error {
 	c.lastID = s.id
 	s.isReceived = b.endsStream
 	s.window = c.streamWindow
-	s.Request.ContentLength = -1
-	switch {
-	case c.isLeaving || len(c.streams) >= maxStreams || c.handlers+len(c.ready) >= maxHandlers || !b.endsStream && c.isCrowdingLocked():
+	if c.isLeaving || len(c.streams) >= maxStreams || c.handlers+len(c.ready) >= maxHandlers || !b.endsStream && c.isCrowdingLocked() {
 		s.releaseLocked()
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeRefusedStream}
-	case b.listBytes > maxListBytes:
-		s.refusal = http.StatusRequestHeaderFieldsTooLarge
-		s.Request.Head = b.method == http.MethodHead
-	case !b.isMalformed && hasBadEscape(b.path): // which a browser sends as it was typed
-		s.refusal = http.StatusBadRequest
-		s.Request.Head = b.method == http.MethodHead
-	case b.isMalformed || !b.describe(s.Request):
+	}
+	refusal, isWellFormed := b.fields.Finish(b.endsStream)
+	if !isWellFormed {
 		s.releaseLocked()
 		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol}
 	}
+	s.refusal = refusal
 	if !s.isReceived {
 		s.body = newBody(s)
 		s.Request.Body = s.body

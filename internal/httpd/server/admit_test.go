@@ -75,7 +75,7 @@ func (c *aCrowd) TakeUp() time.Duration {
 	}
 	defer out.Close()
 	defer in.Close()
-	(&rounds{pipeIn: in, pipeOut: out}).passByte()
+	(&rounds{lap: lap{pipeIn: in, pipeOut: out}}).passByte()
 	return 0
 }
 

@@ -24,6 +24,8 @@ type Ledger interface {
 type Fences struct {
 	// Contact, if set before the ports serve, keeps a fence from rising past an outage.
 	Contact *contact.Watch
+	// AfterChange, if set before Run, is called at first and after each change of the ledger. It spares a box another goroutine to wake.
+	AfterChange func()
 
 	ledger    Ledger
 	listeners []*fencedListener
@@ -46,6 +48,9 @@ func (f *Fences) Run(ctx context.Context) error {
 	for {
 		changed := f.ledger.Changed()
 		f.Advance()
+		if f.AfterChange != nil {
+			f.AfterChange()
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():

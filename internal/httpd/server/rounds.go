@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,11 +34,10 @@ const (
 // the riders that it has, refuses newcomers at a bounded rate, and leaves the kernel to drop the rest of a flood, which is free.
 type rounds struct {
 	*Server
-	// A byte from pipeIn to pipeOut waits in the runtime's poller behind every socket that was ready before it.
-	pipeIn, pipeOut *os.File
-	isFull          atomic.Bool
-	relent          *time.Timer
-	lateWrites      lateWrites
+	lap
+	isFull     atomic.Bool
+	relent     *time.Timer
+	lateWrites lateWrites
 	// refusedAt is the end of the last round in which most answers were refusals.
 	refusedAt time.Time
 	// isOutrun is set while the port is full of more newcomers than it can even refuse.
@@ -50,11 +47,11 @@ type rounds struct {
 }
 
 func newRounds(s *Server) (*rounds, error) {
-	out, in, err := os.Pipe()
+	lap, err := newLap()
 	if err != nil {
-		return nil, fmt.Errorf("make a pipe to time the port's rounds: %w", err)
+		return nil, err
 	}
-	r := &rounds{Server: s, pipeIn: in, pipeOut: out}
+	r := &rounds{Server: s, lap: lap}
 	r.relent = time.AfterFunc(fullTime, func() {
 		r.isOutrun.Store(false)
 		r.setFull(false)
@@ -64,8 +61,7 @@ func newRounds(s *Server) (*rounds, error) {
 
 func (r *rounds) close() {
 	r.relent.Stop()
-	r.pipeIn.Close()
-	r.pipeOut.Close()
+	r.lap.close()
 }
 
 // await lets one round go by after some newcomers, and says how many may be begun next.
@@ -140,21 +136,6 @@ func (r *rounds) hasNoRoom(line int) bool {
 		return true
 	}
 	return line >= fullLine && r.isFull.Load()
-}
-
-func (r *rounds) passByte() {
-	var token [1]byte
-	isSent := false
-	raw, _ := r.pipeOut.SyscallConn() // fails only for a nil file
-	_ = raw.Read(func(fd uintptr) (isDone bool) {
-		if !isSent {
-			isSent = true
-			_, err := r.pipeIn.Write(token[:])
-			return err != nil
-		}
-		_, _ = syscall.Read(int(fd), token[:]) // it is there
-		return true
-	})
 }
 
 func (r *rounds) setFull(isFull bool) {

@@ -34,7 +34,7 @@ const (
 	handshakeBytes = 17 << 10
 )
 
-// A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2.
+// A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2 and HTTP/3.
 type Server struct {
 	// Record may be set before Serve.
 	Record exchange.Record
@@ -50,6 +50,8 @@ type Server struct {
 	slowRound time.Duration
 	lineTime  time.Duration
 	stacks    stack.Pool
+	// http3 is nil unless it has been allowed.
+	http3 *HTTP3
 	// rounds is made by Serve.
 	rounds *rounds
 }
@@ -127,8 +129,22 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	defer s.rounds.close()
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
-	port := exchange.NewPort(serving, exchange.Config{Handler: h, Fences: s.fences, Record: s.Record, Timeouts: s.timeouts, Log: s.log})
+	port := exchange.NewPort(serving, exchange.Config{
+		Handler:     h,
+		Fences:      s.fences,
+		Record:      s.Record,
+		Timeouts:    s.timeouts,
+		Log:         s.log,
+		OffersHTTP3: s.http3.offers,
+	})
 	defer s.stacks.Close()
+	if s.http3 != nil {
+		drained, noteDrained := context.WithCancel(context.Background())
+		var keeping sync.WaitGroup
+		keeping.Go(func() { s.keepHTTP3(drained, port) })
+		defer keeping.Wait()
+		defer noteDrained()
+	}
 	multiplexer := h2.NewServer(port, &s.stacks)
 	parking := wire.NewParking(poller, &s.stacks)
 	waiting := newQueue(s.limiter, poller)

@@ -74,6 +74,14 @@ type records struct {
 func (r records) Read(p []byte) (int, error)  { return r.owner.readRecords(p) }
 func (r records) Write(p []byte) (int, error) { return len(p), r.owner.writeRecords(p) }
 
+// Account implements exchange.Conn, as do the next five. Go's TLS takes no early data over TCP.
+func (c *Conn) Account() *connlimit.Slot     { return c.Slot }
+func (c *Conn) HungUp() bool                 { return c.Socket.HungUp() }
+func (c *Conn) ShowsLeaving() bool           { return true }
+func (c *Conn) SinceData() time.Duration     { return c.Socket.SinceData() }
+func (c *Conn) HasReceived() bool            { return c.Socket.Received() > 0 }
+func (c *Conn) Handshaking() <-chan struct{} { return nil }
+
 // Describe gives the client's address, and the state of TLS or nil.
 func (c *Conn) Describe() (client string, state *tls.ConnectionState) {
 	c.describe.Do(func() {

@@ -80,6 +80,9 @@ func (c *Catalog) SettingsStamp() any { return c.mirror().buckets.stamp }
 func (c *Catalog) Buckets() map[string]object.Bucket { return maps.Clone(c.mirror().buckets.byName) }
 
 func (s *step) configure(name string, change object.BucketChange) object.Reason {
+	if s.Format < Format6 {
+		change.HTTP3 = nil
+	}
 	b := s.buckets.byName[name].WithAt(change, s.Mark.Position)
 	if b.Powers != nil && len(b.Powers.Secrets) > object.MaxSecrets || len(b.OnceWritable) > object.MaxOnceWritable {
 		return object.TooLarge

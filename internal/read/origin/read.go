@@ -257,6 +257,10 @@ func (r *Reader) consult(ctx context.Context, q question, read *api.Query) (v ve
 	if q.isHidden() || known && (rec.Origin == nil || r.freshFor(rec, q) > 0) {
 		return verdict{}, false, nil
 	}
+	err = api.AwaitHandshake(ctx)
+	if err != nil {
+		return verdict{}, false, err
+	}
 	forWrite := read.ForCondition
 	ask := func(ctx context.Context, q question) (verdict, error) { return r.ask(ctx, q, forWrite) }
 	in := r.asked.about(q, rec.Version, ask)
