@@ -95,6 +95,7 @@ func (b *box) health() diagnosis.Health {
 		Unkept:            kept.Unkept,
 		Bare:              kept.Bare,
 		Distrusted:        kept.Distrusted,
+		HTTP3Fault:        b.describeHTTP3Fault(),
 		HeldBack:          b.mesh.Stats().HeldBack,
 		Undialable:        b.whereabouts.status().Undialable,
 		NATRelays:         b.whereabouts.status().NATRelays,

@@ -74,6 +74,7 @@ func (s *stream) Send(head *exchange.Head, body []byte, isLast bool) error {
 		return err
 	}
 	s.isEnded = true
+	s.stopWatching()
 	return s.quic.Close()
 }
 

@@ -37,6 +37,8 @@ type stream struct {
 	exchange.Exchange
 	conn *conn
 	quic *quic.Stream
+	// stopWatching keeps the end of the stream from ending the request's context.
+	stopWatching func() bool
 	answer
 }
 
@@ -54,7 +56,8 @@ func (c *conn) newStream(accepted *quic.Stream, opened time.Time) *stream {
 // run reads the request, and answers it.
 func (s *stream) run() {
 	defer s.release()
-	defer context.AfterFunc(s.quic.Context(), s.Cancel)()
+	s.stopWatching = context.AfterFunc(s.quic.Context(), s.Cancel)
+	defer s.stopWatching()
 	refusal, err := s.readRequest()
 	switch {
 	case err != nil:

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"runtime"
 	"runtime/metrics"
 	"strconv"
@@ -69,13 +68,12 @@ func (c *aCrowd) Takes(string) bool { return true }
 // TakeUp waits in the runtime's poller. A crowd that only yielded would leave the sockets to the runtime's
 // monitor thread, and a round would have as many answers as a busy machine made that thread wait for.
 func (c *aCrowd) TakeUp() time.Duration {
-	out, in, err := os.Pipe()
+	lap, err := newLap()
 	if err != nil {
 		panic(err)
 	}
-	defer out.Close()
-	defer in.Close()
-	(&rounds{lap: lap{pipeIn: in, pipeOut: out}}).passByte()
+	defer lap.close()
+	lap.passByte()
 	return 0
 }
 

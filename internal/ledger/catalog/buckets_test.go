@@ -95,3 +95,14 @@ func TestOnePositionStandsForTheHostNamesThatWereFreedLongAgo(t *testing.T) {
 	}
 	same(t, "an address", c.HostFreed("192.0.2.1"), 0)
 }
+
+func TestABucketTakesHTTP3OnlyFromFormat6(t *testing.T) {
+	c := open(t)
+	for _, format := range []Format{Format5, Format6} {
+		c.do(Command{Op: OpFormat, Format: format})
+		c.do(Command{Op: OpConfigure, Key: "app", Bucket: object.BucketChange{HTTP3: new(true)}})
+		if got := c.Bucket("app").HTTP3; got != (format == Format6) {
+			t.Errorf("in format %d it is %v", format, got)
+		}
+	}
+}

@@ -79,6 +79,9 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 	if h.Undialable {
 		found(inboundSymptom(b))
 	}
+	if h.HTTP3Fault != "" {
+		note(noHTTP3, 0, "", "It says: %.*s.", longestQuote, h.HTTP3Fault)
+	}
 	if h.HeldBack != "" {
 		note(heldBack, 0, "", "It says: %.*s.", longestQuote, h.HeldBack)
 	}
@@ -187,6 +190,11 @@ func wordingOf(k kind) wording {
 			one:    "takes no inbound connections, as behind NAT, and is reached by a relay",
 			many:   "take no inbound connections, as behind NAT, and are reached by a relay",
 			advice: "Nothing is needed. Reads between two such sites are quicker if one forwards a port to a box.",
+		},
+		noHTTP3: {
+			one:    "can't serve the HTTP/3 that a bucket asks for",
+			many:   "can't serve the HTTP/3 that a bucket asks for",
+			advice: "Riders use TCP meanwhile. A box needs --tls-cert, and UDP free at the port of its --listen.",
 		},
 		heldBack: {
 			one:    "is slowed by its host's TCP settings",

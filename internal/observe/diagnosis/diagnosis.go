@@ -106,6 +106,7 @@ const (
 	adopted
 	relayed
 	heldBack
+	noHTTP3
 	passedOver
 	kinds
 )
@@ -113,7 +114,7 @@ const (
 func (k kind) String() string {
 	return [kinds]string{
 		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "wrong-certificate", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
-		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "certificate-renewal", "floating-address", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "passed-over",
+		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "certificate-renewal", "floating-address", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "no-http3", "passed-over",
 	}[k]
 }
 

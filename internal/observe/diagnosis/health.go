@@ -36,6 +36,8 @@ type Health struct {
 	BelievedBytes int64 `cbor:"51,keyasint,omitempty" json:"believed_bytes,omitempty"`
 	// HeldBack says how its host's TCP settings slow its connections to other sites, if they do.
 	HeldBack string `cbor:"32,keyasint,omitempty" json:"tcp_held_back,omitempty"`
+	// HTTP3Fault says why it does not serve the HTTP/3 that a bucket asks for, if it does not.
+	HTTP3Fault string `cbor:"175,keyasint,omitempty" json:"http3_fault,omitempty"`
 	// Undialable is whether other sites can't dial it, and NAT relays are the boxes through which they now reach it instead.
 	Undialable bool         `cbor:"135,keyasint,omitempty" json:"undialable,omitempty"`
 	NATRelays  []roster.Box `cbor:"136,keyasint,omitempty" json:"homes,omitempty"`
