@@ -314,7 +314,7 @@ func (tr *trial) attemptHTTP(tag string) writeFunc {
 		} else if w.IfAbsent {
 			request.Header.Set("If-None-Match", "*")
 		}
-		answer := send(&http.Client{Timeout: writePatience}, request)
+		answer := send(&http.Client{Timeout: writePatience, Transport: tr.writeTransport}, request)
 		w.Unsent = errors.Is(answer.Err, syscall.ECONNREFUSED)
 		switch {
 		case answer.Status == 0:

@@ -69,7 +69,11 @@ func TestAFloodThatBeginsInAPauseCostsNoMore(t *testing.T) {
 func overload(t *testing.T, sites []string, beforeFlood func(victims []*harness.Box)) {
 	n := harness.Start(t, 3, 2, "--disk-mb", strconv.Itoa(shelfDiskMB))
 	victims := n.Where(func(b *harness.Box) bool { return slices.Contains(sites, b.Site) })
-	f := newFlood(t, n, victims)
+	overloadBy(t, n, newFlood(t, n, victims), beforeFlood)
+}
+
+func overloadBy(t *testing.T, n *harness.Network, f *flood, beforeFlood func(victims []*harness.Box)) {
+	victims := f.boxes
 	defer watchVisibility(t, n)()
 
 	f.closedLoop(8*len(victims), 2*time.Second) // fills the disks, so that capacity won't grow later

@@ -135,8 +135,10 @@ func TestASiteCutOffWithPartOfANewVersionGoesOnServingTheOld(t *testing.T) {
 	tr.finish()
 }
 
-func TestAClientRoamsIntoACutOffSite(t *testing.T) {
-	tr := begin(t, 5, 2)
+func TestAClientRoamsIntoACutOffSite(t *testing.T) { roamIntoACutOffSite(begin(t, 5, 2)) }
+
+func roamIntoACutOffSite(tr *trial) {
+	t := tr.t
 	near := tr.Box("s0-0")
 	far := tr.Site("s4")
 	objects := tr.stock("maps", 40, always(70_000))

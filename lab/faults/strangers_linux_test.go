@@ -69,6 +69,9 @@ type attack struct {
 	machineMB int
 	// invited is sent once the box has widened the window of an HTTP/2 stream. Only that is read.
 	invited string
+	// In HTTP/3, the text is sent on so many streams. A stranger who isDeaf never ends its handshake.
+	streams int
+	isDeaf  bool
 }
 
 func sameText(text string) func(int) string { return func(int) string { return text } }
@@ -178,6 +181,12 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 	clip := box.Publish("app/clip", harness.Noise("clip", 1<<20))
 	box.Publish("app/film", harness.Noise("film", 50<<20))
 	box.Publish("app/probe.wasm", module)
+	var bs *browsers
+	if a.protocol == "h3" {
+		offerHTTP3(t, box, "app")
+		bs = newBrowsers(t, "app")
+		bs.headStart = chromiumsHeadStart
+	}
 	box.Kill()
 	machineMB := cmp.Or(a.machineMB, maxPeakMB)
 	box.Argv = slices.Concat([]string{"prlimit", fmt.Sprint("--nofile=", boxFiles)}, onSmallMachine(t, machineMB*1_000_000), box.Argv)
@@ -188,7 +197,15 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 		useTLS(t, box)
 	}
 	box.Start()
-	transport := func(newConnection bool) *http.Transport {
+	if bs != nil {
+		awaitOffer(t, box, "app")
+	}
+	transport := func(newConnection bool) http.RoundTripper {
+		if bs != nil && newConnection {
+			return closing{bs}
+		} else if bs != nil {
+			return bs
+		}
 		return &http.Transport{DisableKeepAlives: newConnection, ForceAttemptHTTP2: a.protocol == "h2", TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}
 	}
 	echo := box.URL + "/-/run/app/probe.wasm/echo"
@@ -225,7 +242,11 @@ func withstand(t *testing.T, a attack, module []byte) (unserved []string, small 
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				opened.Add(1)
-				a.occupy(ctx, address, i)
+				if bs != nil {
+					a.occupyByHTTP3(ctx, address, i, bs.riders["app"])
+				} else {
+					a.occupy(ctx, address, i)
+				}
 			}
 		})
 	}

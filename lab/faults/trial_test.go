@@ -6,6 +6,7 @@ package faults
 
 import (
 	"cmp"
+	"crypto/tls"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -31,7 +32,10 @@ var (
 	evidence = flag.String("evidence", "", "a `folder` for the record and the logs of each test that fails")
 )
 
-func TestMain(m *testing.M) { harness.MainWithClocks(m) }
+func TestMain(m *testing.M) {
+	http.DefaultTransport.(*http.Transport).TLSClientConfig = &tls.Config{InsecureSkipVerify: true} // nobody has signed the boxes' certificates
+	harness.MainWithClocks(m)
+}
 
 // A trial is one network, its load and its record. Faults are made from the test's own goroutine.
 type trial struct {
@@ -43,9 +47,10 @@ type trial struct {
 	audit        *audit
 	workerGroups []*workers
 	// backups has each box's old disk.
-	backups   map[*harness.Box]string
-	clients   atomic.Int64
-	transport *http.Transport
+	backups map[*harness.Box]string
+	clients atomic.Int64
+	// writeTransport is nil for net/http's own.
+	transport, writeTransport http.RoundTripper
 
 	mu     sync.Mutex
 	record judge.Record
@@ -61,11 +66,15 @@ type trial struct {
 // begin starts a network. The record is judged when the test ends, however it ends.
 func begin(t *testing.T, sites, boxes int, flags ...string) *trial {
 	t.Parallel()
-	tr := newTrial(t, sites, boxes, flags...)
+	return newTrial(t, sites, boxes, flags...).watch()
+}
+
+// watch has a new trial audited, and judged in the end.
+func (tr *trial) watch() *trial {
 	watchers := &workers{stopping: make(chan struct{})}
 	watchers.every(auditInterval, tr.audit.look)
 	watchers.every(0, tr.watchForStalls)
-	t.Cleanup(func() {
+	tr.t.Cleanup(func() {
 		tr.stopLoad()
 		watchers.stop()
 		tr.conclude()

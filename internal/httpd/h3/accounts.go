@@ -12,8 +12,8 @@ import (
 // What TCP keeps in the kernel, QUIC keeps in the box's own memory, and quic-go doesn't say how much that is. So it is reckoned
 // from the bytes that a connection has moved, less those that its requests explain.
 const (
-	// connectionBytes is roughly the memory of an idle connection, with its goroutines.
-	connectionBytes = 96 << 10
+	// connectionBytes is the 64 KB of an idle connection and its four goroutines, and a little for packets in flight.
+	connectionBytes = 80 << 10
 	// A byte that has come and is unread may take strangersSwell times its size, since each small frame has a whole packet's buffer.
 	strangersSwell  = 12
 	publishersSwell = 2

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,15 +50,20 @@ type Conn struct {
 type mutable struct {
 	net.PacketConn
 	isMute atomic.Bool
-	// deaf, unless nil, keeps it from reading until that is closed.
+	// It reads nothing until hear has closed deaf.
 	deaf chan struct{}
+	hear func()
 }
 
 func (m *mutable) ReadFrom(p []byte) (int, net.Addr, error) {
-	if m.deaf != nil {
-		<-m.deaf
-	}
+	<-m.deaf
 	return m.PacketConn.ReadFrom(p)
+}
+
+// SetReadDeadline is how quic-go stops its reader.
+func (m *mutable) SetReadDeadline(t time.Time) error {
+	defer m.hear()
+	return m.PacketConn.SetReadDeadline(t)
 }
 
 func (m *mutable) WriteTo(p []byte, to net.Addr) (int, error) {
@@ -72,14 +78,16 @@ func (m *mutable) SetReadBuffer(int) error  { return nil }
 func (m *mutable) SetWriteBuffer(int) error { return nil }
 
 // Dial connects to a box. With a ticket it returns at once, and its first requests are early data.
-func (r *Rider) Dial(ctx context.Context, addr string) (*Conn, error) { return r.dial(ctx, addr, nil) }
+func (r *Rider) Dial(ctx context.Context, addr string) (*Conn, error) {
+	return r.dial(ctx, addr, false)
+}
 
 // DialDeaf is Dial for a rider with a ticket, who hears nothing until Hear. So its handshake does not end.
 func (r *Rider) DialDeaf(ctx context.Context, addr string) (*Conn, error) {
-	return r.dial(ctx, addr, make(chan struct{}))
+	return r.dial(ctx, addr, true)
 }
 
-func (r *Rider) dial(ctx context.Context, addr string, deaf chan struct{}) (*Conn, error) {
+func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, error) {
 	to, err := net.ResolveUDPAddr("udp", addr)
 	if err != nil {
 		return nil, err
@@ -88,7 +96,11 @@ func (r *Rider) dial(ctx context.Context, addr string, deaf chan struct{}) (*Con
 	if err != nil {
 		return nil, err
 	}
-	socket := &mutable{PacketConn: udp, deaf: deaf}
+	socket := &mutable{PacketConn: udp, deaf: make(chan struct{})}
+	socket.hear = sync.OnceFunc(func() { close(socket.deaf) })
+	if !isDeaf {
+		socket.hear()
+	}
 	secure := &tls.Config{ServerName: r.Host, NextProtos: []string{"h3"}, InsecureSkipVerify: true, ClientSessionCache: &r.tickets}
 	config := &quic.Config{HandshakeIdleTimeout: time.Minute, MaxIdleTimeout: 2 * time.Minute, KeepAlivePeriod: 10 * time.Second}
 	conn, err := quic.DialEarly(ctx, socket, to, secure, config)
@@ -114,7 +126,7 @@ func (c *Conn) RoundTrip(r *http.Request) (*http.Response, error) {
 func (c *Conn) Mute() { c.socket.isMute.Store(true) }
 
 // Hear ends the deafness of DialDeaf.
-func (c *Conn) Hear() { close(c.socket.deaf) }
+func (c *Conn) Hear() { c.socket.hear() }
 
 // Close ends the connection.
 func (c *Conn) Close() error {
