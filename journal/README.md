@@ -46,6 +46,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 ### Reading
 
 - [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
+- [http3](http3.md): early data at any box, the fence of a client that no kernel speaks for, and memory that quic-go doesn't report
 - [last-hop](last-hop.md): riders' sockets, idle connections without goroutines, and a line served from both ends
 - [one-resolution](one-resolution.md): one view for each request, and signed excerpts in place of loans
 - [what-the-second-run-broke](what-the-second-run-broke.md): three broken promises among 4,000 boxes, and why a holder on a thin link gives a copyset up

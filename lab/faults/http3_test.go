@@ -33,10 +33,13 @@ const (
 
 func quicHost(bucket string) string { return bucket + ".h3.example" }
 
-// offerHTTP3 gives each bucket a host name with HTTP/3, by a box that has no TLS yet.
+// offerHTTP3 gives each bucket a host name with HTTP/3.
 func offerHTTP3(t *testing.T, b *harness.Box, buckets ...string) {
 	for _, bucket := range buckets {
-		harness.MustRun(t, "bucket", bucket, "--host", quicHost(bucket), "--http3", "--admin-url", b.AdminURL, "--token", b.Token)
+		harness.Within(t, harness.RepairedIn, "the setting", func() error {
+			_, err := harness.Run(t, "bucket", bucket, "--host", quicHost(bucket), "--http3", "--admin-url", b.AdminURL, "--token", b.Token)
+			return err
+		})
 	}
 }
 
@@ -57,7 +60,7 @@ func useHTTP3(t *testing.T, n *harness.Network, buckets ...string) *browsers {
 		b.AwaitReady()
 		awaitOffer(t, b, buckets[len(buckets)-1])
 	}
-	harness.Within(t, harness.RepairedIn, "a publish", func() error { return n.Boxes[0].Put("ready/again", []byte("x")).Has(http.StatusCreated) })
+	offerHTTP3(t, n.Boxes[0], buckets[0]) // which shows that the ledger has a leader again
 	return newBrowsers(t, buckets...)
 }
 
