@@ -420,7 +420,10 @@ func TestHTTP3AndTCPShareAPortsConnections(t *testing.T) {
 
 func TestBytesThatNoHandlerReadsAreChargedToTheirHTTP3Connection(t *testing.T) {
 	t.Parallel()
-	const streams, bodyBytes = 40, 30_000
+	const (
+		streams   = 40
+		bodyBytes = 30_000
+	)
 	p := newQUICPort(t, ampleRoom)
 	p.handle = func(ctx context.Context, _ http.ResponseWriter, _ string, _ io.Reader) { <-ctx.Done() }
 	conn := p.serve().dial(newRider())
