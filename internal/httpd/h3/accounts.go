@@ -23,7 +23,7 @@ const (
 	// A body's packets have heads of one part in bodyOverhead at most, and an answer's acknowledgements one in answerOverhead.
 	bodyOverhead   = 8
 	answerOverhead = 16
-	// firstFlightBytes of unacknowledged packets are in connectionBytes.
+	// firstFlightBytes of unsent and unacknowledged packets are in connectionBytes.
 	firstFlightBytes = 48 << 10
 	// remnantBytes is what a stream keeps after its handler, until its answer has been acknowledged.
 	remnantBytes = 3 << 10
@@ -113,8 +113,8 @@ type progress struct {
 	endedStreams          int
 }
 
-// reckon brings the connection's charge up to date.
-func (c *conn) reckon(p progress) {
+// reckon brings the connection's charge up to date, and says how many bytes wait to be sent.
+func (c *conn) reckon(p progress) (unsentBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	stats := c.quic.ConnectionStats()
@@ -136,7 +136,9 @@ func (c *conn) reckon(p progress) {
 	if c.isPublisher.Load() {
 		swell = publishersSwell
 	}
-	held := swell*max(a.unreadBytes, 0) + max(int64(stats.CongestionWindow)-firstFlightBytes, 0) + a.remnants*remnantBytes
+	held := swell*max(a.unreadBytes, 0) + a.remnants*remnantBytes
+	held += max(min(a.unsentBytes, queuedBytes)+int64(stats.CongestionWindow)-firstFlightBytes, 0)
 	c.slot.Hold(int(held - a.heldBytes))
 	a.heldBytes = held
+	return a.unsentBytes
 }

@@ -24,6 +24,8 @@ const (
 	joinedBytes = 16 << 10
 	// pieceBytes is the most of one write. A slow client's progress shows only between them.
 	pieceBytes = 32 << 10
+	// queuedBytes of a connection's answers may be left with quic-go, and no handler wait for them.
+	queuedBytes = 48 << 10
 	// frameHeadBytes is the most that a frame's kind and length take.
 	frameHeadBytes = 9
 )
@@ -135,10 +137,14 @@ func join(head *exchange.Head, body []byte) (first buffer.Bytes, rest []byte) {
 	return first, body[len(start):]
 }
 
-// write returns when all but the last packet of a piece has been sent. It gives up on a client that takes too long over one.
+// write leaves a piece in quic-go's queue if that is short. A small answer and its end then go in one system call, with no hand-over.
+// Otherwise it returns when all but the last packet has been sent, and gives up on a client that takes too long over that.
 func (s *stream) write(piece []byte) error {
 	c := s.conn
-	c.reckon(progress{givenBytes: len(piece)})
+	if c.reckon(progress{givenBytes: len(piece)}) <= queuedBytes && s.quic.TryWriteAll(piece) == nil {
+		c.slot.Moved(len(piece))
+		return nil
+	}
 	for {
 		before := c.movedBytes.Load()
 		_ = s.quic.SetWriteDeadline(time.Now().Add(c.Port.Timeouts.Stall)) // it gives no error

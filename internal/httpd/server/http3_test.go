@@ -411,8 +411,11 @@ func TestHTTP3AndTCPShareAPortsConnections(t *testing.T) {
 	p := newQUICPort(t, connlimit.Limits{Connections: 1, Bytes: 1 << 30}).serve()
 	idle := p.dial(newRider())
 	read(idle, "/menu")
-	dial(t, p.Addr().String())
-	<-idle.Context().Done()
+	until(t, "a newcomer has taken its place", func() bool { // one that comes as the read ends is evicted itself
+		dial(t, p.Addr().String())
+		time.Sleep(100 * time.Millisecond)
+		return idle.Context().Err() != nil
+	})
 	if ended, _ := errors.AsType[*quic.ApplicationError](context.Cause(idle.Context())); ended == nil || !ended.Remote {
 		t.Errorf("the idle connection was not evicted, but ended with %v", context.Cause(idle.Context()))
 	}
