@@ -38,6 +38,9 @@ const (
 	preloadTries   = 20
 	preloadPause   = 200 * time.Millisecond
 	preloadTimeout = 2 * time.Minute
+	// What a machine has yet to publish after preloadAlone goes through other machines' boxes. Its
+	// own are probably robbed of CPU, and every machine is waiting.
+	preloadAlone = 3 * time.Minute
 	// settleWithin is how long a system gets to shed what the preload left above the floor.
 	settleWithin = time.Minute
 	auditPoll    = 250 * time.Millisecond
@@ -110,10 +113,15 @@ func (s *session) publishCouriers(ctx context.Context) error {
 
 func (s *session) publishObjects(ctx context.Context) error {
 	boxes := map[string][]system.Box{}
+	helpers := preloadHelpers{from: time.Now().Add(preloadAlone)}
 	for _, box := range s.system.Boxes() {
-		if slices.Contains(s.workload.Trusted, box.Name) {
-			boxes[box.Site] = append(boxes[box.Site], box)
+		if !slices.Contains(s.workload.Trusted, box.Name) {
+			continue
 		}
+		if box.Remote && len(boxes[box.Site]) == 0 {
+			helpers.boxes = append(helpers.boxes, box)
+		}
+		boxes[box.Site] = append(boxes[box.Site], box)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	local := len(s.localBoxes())
@@ -141,7 +149,7 @@ func (s *session) publishObjects(ctx context.Context) error {
 		group.Go(func() error {
 			defer inFlight.Release(weight)
 			defer done.Add(1)
-			return s.publishObject(ctx, publish, site, i)
+			return s.publishObject(ctx, publish, func(try int) string { return helpers.choose(site, i+try-1) })
 		})
 		if time.Since(said) > sayEvery {
 			said = time.Now()
@@ -151,9 +159,23 @@ func (s *session) publishObjects(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (s *session) publishObject(ctx context.Context, publish content.Content, site []system.Box, turn int) error {
+// preloadHelpers are a trusted box of each site on another machine, and the time from which they are used.
+type preloadHelpers struct {
+	boxes []system.Box
+	from  time.Time
+}
+
+// choose is the box whose turn it is, among a site's trusted ones or the helpers.
+func (h preloadHelpers) choose(site []system.Box, turn int) string {
+	if len(h.boxes) > 0 && !time.Now().Before(h.from) {
+		site = h.boxes
+	}
+	return site[turn%len(site)].Name
+}
+
+func (s *session) publishObject(ctx context.Context, publish content.Content, boxFor func(try int) string) error {
 	for try := 1; ; try++ {
-		box := site[(turn+try-1)%len(site)].Name
+		box := boxFor(try)
 		attempt, cancel := context.WithTimeout(ctx, preloadTimeout)
 		version, err := s.system.Preload(attempt, box, publish)
 		cancel()
