@@ -168,8 +168,23 @@ type Releaser interface {
 	Deploy(ctx context.Context, bucket string, files []object.Version, rules object.SiteRules, request string, replaces object.Version) (object.Version, error)
 	// Repeat returns the release that a request has made already, once that is saved, or zero if the box knows of none.
 	Repeat(ctx context.Context, bucket, request string) (object.Version, error)
-	// Earlier describes the last release that differs from the present one. It refuses if there is none, or a file of it was erased.
+	// Earlier describes the last release that differs from the present one. It refuses if there is none, or the bucket is not settled.
 	Earlier(bucket string) (object.Release, error)
+
+	// Package ledger describes the rest.
+
+	Lookup(object.Version) (object.Record, bool)
+	LeftOut(bucket string, rollback object.Version) []string
+	WasRemovedSince(bucket string, release object.Release) bool
+	AwaitSettled(ctx context.Context, bucket string) error
+	HasStagings() bool
+	OpenStaging(context.Context, object.Staging) error
+	AbortStaging(ctx context.Context, bucket string, id object.StagingID) error
+	Staging(bucket string, id object.StagingID) (object.Staging, bool)
+	Stagings(bucket string) []object.Staging
+	Manifest(bucket string, id object.StagingID, keys object.KeyRange, limit int) []object.ReleaseFile
+	Amend(ctx context.Context, bucket string, id object.StagingID, keys object.KeyRange, files []object.ReleaseFile) (differed bool, _ error)
+	Release(context.Context, object.ReleaseOrder) (object.Version, error)
 }
 
 // A Purger has what a bucket has pulled from its origin checked with it. It is used as a Publisher is.
@@ -181,6 +196,8 @@ type Purger interface {
 type Census interface {
 	// BelowFloor returns those for which three boxes in two sites did not vouch, having read their copies again.
 	BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool
+	// BelowFloorOfMany is BelowFloor for a part of a large release. Copies that were made within a day are only looked at.
+	BelowFloorOfMany(ctx context.Context, versions []object.Version) map[object.Version]bool
 	// Unreachable returns those for which no box vouched.
 	Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool
 }

@@ -40,8 +40,8 @@ type Catalog interface {
 	HostFreed(host string) object.Version
 	// RulesSince is the release in which a bucket's _headers or _redirects last changed, or zero.
 	RulesSince(bucket string) object.Version
-	// FilesOf gives the staged versions of a bucket's present release, in order.
-	FilesOf(bucket string) []object.Version
+	// IsInRelease reports whether a staged version is a name's file in its bucket's present release.
+	IsInRelease(name object.Name, stored object.Version) bool
 	// HeadersOf is the text of the _headers that one of a bucket's releases had, if that is still known.
 	HeadersOf(bucket string, release object.Version) (text string, known bool)
 	// Newest is a name's newest record, which may be a deletion.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -88,7 +89,9 @@ func (v *excerptView) RulesSince(bucket string) object.Version {
 	return v.excerpt.Bucket(bucket).RulesSince
 }
 
-func (v *excerptView) FilesOf(string) []object.Version { return v.excerpt.Files() }
+func (v *excerptView) IsInRelease(_ object.Name, stored object.Version) bool {
+	return slices.Contains(v.excerpt.Files(), stored)
+}
 
 // HeadersOf is for an older file that stands in. Only the box's own catalogue has records of those.
 func (v *excerptView) HeadersOf(bucket string, release object.Version) (text string, known bool) {

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,9 +26,8 @@ import (
 )
 
 const (
-	// uploadBytes are on their way at once, and a small file counts as leastUploadBytes: so 32 files at most.
-	uploadBytes      = 32 << 20
-	leastUploadBytes = 1 << 20
+	// uploadBytes are on their way at once, at most.
+	uploadBytes = 32 << 20
 	// maxOffers is how often a release is offered. A box that is a moment behind may ask for a file twice.
 	maxOffers = 4
 )
@@ -96,9 +97,12 @@ type deployment struct {
 	stopsInDoubt bool
 	// query goes with each offer.
 	query string
+	// uploadID is empty for a deploy that is one list. formerUploads were its own until another release came first.
+	uploadID      object.StagingID
+	formerUploads []object.StagingID
 
 	mu     sync.Mutex
-	staged map[object.Version]string // keys
+	staged map[object.Version]string // keys, of the files that are in no upload
 	result struct {
 		Release       object.Version `json:"release"`
 		Files         int            `json:"files,omitempty"`
@@ -114,7 +118,8 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 		return nil, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = uploadBytes / leastUploadBytes
+	transport.MaxIdleConnsPerHost = mostUploads
+	transport.MaxIdleConns = mostUploads
 	// With a connection each, uploads can wait their turn at a busy box, where HTTP/2's would be refused.
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
@@ -123,9 +128,8 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 	return d, object.CheckBucket(bucket)
 }
 
-// run offers the release, and uploads whatever the network says that it lacks, until it is taken.
-func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles object.RuleFiles) error {
-	d.result.Files = len(files)
+// runAsList offers the release whole, and uploads whatever the network says that it lacks, until it is taken.
+func (d *deployment) runAsList(ctx context.Context, files []object.File, ruleFiles object.RuleFiles) error {
 	manifest, err := json.Marshal(map[string]any{"files": files, "rules": ruleFiles})
 	if err != nil {
 		return err
@@ -135,21 +139,21 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 		if err := d.listed.confirmUnchanged(d.folder, d.bucket); err != nil {
 			return d.giveUp(ctx, err)
 		}
-		missing, err := d.offer(ctx, "deploy", manifest)
+		answer, err := d.offer(ctx, "deploy", manifest)
 		if errors.Is(err, client.ErrConditionFailed) && !d.inDoubt.Load() && offers < maxOffers {
 			d.id = rand.Text() // a file was erased under it, as by another deploy that gave up, and that answer stays with its key
 			continue
 		}
-		if err != nil && !d.inDoubt.Load() && !isTransient(err) {
-			d.discard(ctx)
+		if err != nil || answer.Release != 0 {
+			return d.afterOffer(ctx, err)
 		}
-		if err != nil || len(missing) == 0 {
-			return err
+		if len(answer.Missing) == 0 {
+			return errNoRelease("deploy")
 		}
 		if offers == maxOffers {
-			err = fmt.Errorf("%s is changing as it is uploaded, or the boxes that take it keep failing", missing[0])
+			err = errKeepsMissing(answer.Missing[0])
 		} else {
-			err = d.upload(ctx, files, missing)
+			err = d.upload(ctx, files, answer.Missing)
 		}
 		if err != nil {
 			return d.giveUp(ctx, err)
@@ -157,9 +161,27 @@ func (d *deployment) run(ctx context.Context, files []object.File, ruleFiles obj
 	}
 }
 
+func errKeepsMissing(key string) error {
+	return fmt.Errorf("%s is changing as it is uploaded, or the boxes that take it keep failing", key)
+}
+
+func errNoRelease(kind string) error {
+	return fmt.Errorf("the answer to the %s has no release, so it is not a Tidewater box's; check --url", kind)
+}
+
+// afterOffer ends a deploy at its last offer, which has made the release unless there is an error.
+func (d *deployment) afterOffer(ctx context.Context, err error) error {
+	if err == nil {
+		d.abortAll(ctx, d.formerUploads)
+	} else if !d.inDoubt.Load() && !isTransient(err) {
+		d.discard(ctx)
+	}
+	return err
+}
+
 // giveUp ends a deploy between its offers, and says what became of the bucket.
 func (d *deployment) giveUp(ctx context.Context, err error) error {
-	if !isTransient(err) {
+	if !isTransient(err) && ctx.Err() == nil {
 		d.discard(ctx)
 	}
 	if d.inDoubt.Load() {
@@ -168,62 +190,72 @@ func (d *deployment) giveUp(ctx context.Context, err error) error {
 	return fmt.Errorf("%w\nThe bucket is as it was", err)
 }
 
+// A verdict is a box's answer to an offer, or to a page.
+type verdict struct {
+	Release          object.Version
+	Missing, Removed []string
+	Differs, Busy    bool
+}
+
 // offer asks for the step that readers see.
-func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (missing []string, err error) {
-	var answer struct {
-		Release object.Version
-		Missing []string
-		Removed []string
-	}
+func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (answer verdict, err error) {
 	body := io.NewSectionReader(bytes.NewReader(manifest), 0, int64(len(manifest)))
 	err = d.send(ctx, http.MethodPost, url.URL{Path: "/-/" + kind + "/" + d.bucket, RawQuery: d.query}, http.Header{"Idempotency-Key": {d.id}}, body, &answer, http.StatusCreated, http.StatusOK)
-	asksForFiles := kind == "deploy" && len(answer.Missing) > 0
-	if err == nil && answer.Release == 0 && !asksForFiles {
-		return nil, fmt.Errorf("the answer to the %s has no release, so it is not a Tidewater box's; check --url", kind)
+	asksForMore := kind == "deploy" && (len(answer.Missing) > 0 || answer.Differs || answer.Busy)
+	if err == nil && answer.Release == 0 && !asksForMore {
+		return answer, errNoRelease(kind)
 	}
 	if err != nil && d.inDoubt.Load() {
 		err = d.doubtful(kind, err)
 	}
 	d.result.Release = answer.Release
 	d.result.Removed = answer.Removed
-	return answer.Missing, err
+	return answer, err
 }
 
 func (d *deployment) doubtful(kind string, err error) error {
 	return fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
 }
 
+// upload stages some keys' files. The files are in the order of their keys.
 func (d *deployment) upload(ctx context.Context, files []object.File, keys []string) error {
-	byKey := map[string]object.File{}
+	wanted := make([]*object.File, len(keys))
 	total := int64(0)
-	for _, file := range files {
-		byKey[file.Key] = file
-	}
-	for _, key := range keys {
-		total += byKey[key].Bytes
+	for i, key := range keys {
+		at, isListed := slices.BinarySearchFunc(files, key, func(f object.File, key string) int { return strings.Compare(f.Key, key) })
+		if !isListed {
+			return fmt.Errorf("the box asked for %q, which the folder lacks; check --url", key)
+		}
+		wanted[i] = &files[at]
+		total += files[at].Bytes
 	}
 	fmt.Fprintf(d.errOut, "uploading %d of %d files (%s)\n", len(keys), len(files), size(total))
 	bar := d.newProgress("uploading: ")
 	room := semaphore.NewWeighted(uploadBytes)
+	places := newWindow()
 	before := d.result.UploadedBytes
 	defer bar.end()
 	uploads, uploading := errgroup.WithContext(ctx)
-	for _, key := range keys {
-		file := byKey[key]
-		weight := min(max(file.Bytes, leastUploadBytes), uploadBytes)
-		if room.Acquire(uploading, weight) != nil {
+	for _, file := range wanted {
+		key := file.Key
+		weight := min(file.Bytes, uploadBytes)
+		if !places.enter(uploading) || room.Acquire(uploading, weight) != nil {
 			break
 		}
 		uploads.Go(func() error {
 			defer room.Release(weight)
 			// Another's failure doesn't call this one off, or discard would not know its version.
-			v, err := d.stage(ctx, file)
+			began := time.Now()
+			v, err := d.stage(ctx, *file)
+			places.leave(time.Since(began))
 			if err != nil {
 				return fmt.Errorf("uploading %s: %w", key, err)
 			}
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			d.staged[v] = key
+			if d.uploadID == "" {
+				d.staged[v] = key
+			}
 			d.result.Uploaded++
 			d.result.UploadedBytes += file.Bytes
 			bar.update(d.result.UploadedBytes-before, total)
@@ -244,14 +276,21 @@ func (d *deployment) stage(ctx context.Context, file object.File) (object.Versio
 		header.Set("Cache-Control", file.CacheControl)
 	}
 	var answer struct{ Version object.Version }
-	err = d.send(ctx, http.MethodPut, url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}, header, io.NewSectionReader(in, 0, file.Bytes), &answer, http.StatusCreated)
+	at := url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}
+	if d.uploadID != "" {
+		at.RawQuery = "upload=" + string(d.uploadID)
+	}
+	err = d.send(ctx, http.MethodPut, at, header, io.NewSectionReader(in, 0, file.Bytes), &answer, http.StatusCreated)
 	return answer.Version, err
 }
 
 // discard gives back the room that a hopeless deploy took. What it misses, the network frees in a day.
 func (d *deployment) discard(ctx context.Context) {
+	if d.uploadID != "" {
+		d.abortAll(ctx, append(d.formerUploads, d.uploadID))
+	}
 	releases, ctx := errgroup.WithContext(ctx)
-	releases.SetLimit(uploadBytes / leastUploadBytes)
+	releases.SetLimit(leastUploads)
 	for v, key := range d.staged {
 		releases.Go(func() error {
 			at := url.URL{Path: "/" + d.bucket + "/" + key, RawQuery: fmt.Sprint("version=", v)}

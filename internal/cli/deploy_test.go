@@ -22,7 +22,7 @@ func TestADeployWhoseOfferWentUnansweredNeverSaysThatNothingChanged(t *testing.T
 		// A box that is behind asks for the file again, and the bucket has no room for it.
 		box := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
-			case r.Method != http.MethodPost:
+			case r.Method != http.MethodPost || r.URL.Path != "/-/deploy/app":
 				w.WriteHeader(http.StatusInsufficientStorage)
 			case offers.Add(1) == 1 && unanswered:
 				panic(http.ErrAbortHandler)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -8,6 +9,9 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/cli/foreign"
 	"harborline.example/tidewater/internal/object"
@@ -16,6 +20,9 @@ import (
 
 // keepForAYear is the Cache-Control of a file whose name changes with its bytes.
 const keepForAYear = "public, max-age=31536000, immutable"
+
+// readersAtOnce hash a folder's files.
+const readersAtOnce = 8
 
 // A listing is a folder as it was at one time.
 type listing struct {
@@ -55,23 +62,30 @@ func (l listing) confirmUnchanged(folder *os.Root, bucket string) error {
 func readFolder(folder *os.Root, listed listing, immutable []string, bar *progress) (files []object.File, err error) {
 	defer bar.end()
 	files = slices.Clone(listed.files)
-	var total, done int64
+	var total int64
 	for i, file := range files {
 		if slices.ContainsFunc(immutable, func(prefix string) bool { return isUnder(file.Key, prefix) }) {
 			files[i].CacheControl = keepForAYear
 		}
 		total += file.Bytes
 	}
-	chunk := make([]byte, object.ChunkBytes)
-	for i, file := range files {
-		files[i].Root, err = rootOf(folder, object.File{Key: listed.entries[file.Key].path, Bytes: file.Bytes}, chunk)
-		if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", file.Key, err)
-		}
-		done += file.Bytes
-		bar.update(done, total)
+	var next, done atomic.Int64
+	readers, unfailed := errgroup.WithContext(context.Background())
+	for range readersAtOnce {
+		readers.Go(func() (err error) {
+			chunk := make([]byte, object.ChunkBytes)
+			for i := next.Add(1) - 1; i < int64(len(files)) && unfailed.Err() == nil; i = next.Add(1) - 1 {
+				file := &files[i]
+				file.Root, err = rootOf(folder, object.File{Key: listed.entries[file.Key].path, Bytes: file.Bytes}, chunk)
+				if err != nil {
+					return fmt.Errorf("reading %s: %w", file.Key, err)
+				}
+				bar.update(done.Add(file.Bytes), total)
+			}
+			return nil
+		})
 	}
-	return files, nil
+	return files, readers.Wait()
 }
 
 // isUnder reports whether a key has a prefix, which may be spelt as a path is in _headers: "/assets/*".

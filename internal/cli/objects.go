@@ -141,12 +141,17 @@ func rm(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{Use: "rm BUCKET/KEY", Short: "Delete a name, or release one version for good", Args: arguments(1, 1)}
 	cmd.Long = cmd.Short + ".\nAn object from the bucket's origin stays deleted until a purge covers it. To have it fetched anew, use purge alone."
 	cmd.Flags().Uint64Var(&version, "version", 0, "release this version, which frees its disk and can't be undone")
+	isPrefix := cmd.Flags().Bool("prefix", false, "delete every name that begins with the argument, and say how many")
+	cmd.MarkFlagsMutuallyExclusive("version", "prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := in.client()
 		if err != nil {
 			return err
 		}
 		name := args[0]
+		if *isPrefix {
+			return in.deleteUnder(cmd.Context(), c, name)
+		}
 		if cmd.Flags().Changed("version") {
 			if err := c.Release(cmd.Context(), name, version); err != nil {
 				return in.advise(err)

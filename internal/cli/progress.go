@@ -41,14 +41,27 @@ func (in *invocation) newProgress(label string) *progress {
 }
 
 func (p *progress) update(doneBytes, totalBytes int64) {
+	p.show(func(seconds float64) string {
+		rate := size(int64(float64(doneBytes) / seconds))
+		return fmt.Sprintf("%s of %s (%d%%), %s/s", size(doneBytes), size(totalBytes), 100*doneBytes/max(totalBytes, 1), rate)
+	})
+}
+
+// count is update for files or names.
+func (p *progress) count(done, total int) {
+	p.show(func(seconds float64) string {
+		return fmt.Sprintf("%d of %d (%d%%), %.0f/s", done, total, 100*done/max(total, 1), float64(done)/seconds)
+	})
+}
+
+func (p *progress) show(describe func(seconds float64) string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ended || time.Since(p.last) < p.every {
 		return
 	}
 	p.last = time.Now()
-	rate := float64(doneBytes) / p.last.Sub(p.began).Seconds()
-	line := p.label + fmt.Sprintf("%s of %s (%d%%), %s/s", size(doneBytes), size(totalBytes), 100*doneBytes/max(totalBytes, 1), size(int64(rate)))
+	line := p.label + describe(p.last.Sub(p.began).Seconds())
 	if p.terminal {
 		fmt.Fprint(p.to, eraseLine, line)
 	} else {

@@ -30,6 +30,7 @@ const (
 // send tries the boxes in turn, until one gives an answer that another would only repeat.
 // That must have one of the statuses that mean success for the request.
 func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
+	isOrder := method == http.MethodPost && !strings.HasPrefix(at.Path, uploadsPath) // readers see nothing of an upload
 	header.Set("Authorization", "Bearer "+d.token)
 	began := time.Now()
 	othersTaken := d.taken.Load()
@@ -43,7 +44,7 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 			var sends atomic.Int32
 			counted := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sends.Add(1) }})
 			err = d.sendTo(counted, method, strings.TrimSuffix(d.urls[box], "/")+at.String(), header, body, answer, successes...)
-			if method == http.MethodPost && mayHaveActed(sends.Load(), err) {
+			if isOrder && mayHaveActed(sends.Load(), err) {
 				d.inDoubt.Store(true)
 			}
 			if err == nil {

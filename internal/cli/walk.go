@@ -12,6 +12,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
+// maxLinkedFolders is far more than a build has, and is walked in a second.
+const maxLinkedFolders = 20_000
+
 // A lister makes a listing.
 type lister struct {
 	listing
@@ -60,7 +63,7 @@ func (l *lister) walk(prefix string, folders []string) error {
 		case !e.info.IsDir():
 			err = l.add(key, e)
 		case isHidden(key): // a folder that only has the name of some settings
-		case slices.Contains(folders, e.path) || l.linkedFolders > object.MaxReleaseFiles:
+		case slices.Contains(folders, e.path) || l.linkedFolders > maxLinkedFolders:
 			err = fmt.Errorf("%s is a link in a loop, or one of too many links to folders", key)
 		default:
 			err = l.walk(key, append(folders, e.path))

@@ -96,7 +96,7 @@ func (w *Writer) callOffOf(request catalog.Command) catalog.Command {
 // needsOrder reports whether a command could undo a client's later one. A staged version changes no name, a fetch has a condition,
 // an abort changes nothing, and an announcement is what a voter needs to get its seat back.
 func needsOrder(c catalog.Command) bool {
-	isStaging := c.Op == catalog.OpStage || c.Op == catalog.OpOpenStaging
+	isStaging := c.Op == catalog.OpStage || c.Op == catalog.OpOpenStaging || c.Op == catalog.OpAmend
 	return !isStaging && !c.IsFetch() && !isAbort(c.Condition) && c.Op != catalog.OpAnnounce
 }
 

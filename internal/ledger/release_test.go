@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/auth/access"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -53,7 +52,7 @@ func TestTheEarlierReleaseIsTheLastThatWasDifferent(t *testing.T) {
 		n.deploy(l, bad)
 		present := n.deploy(l, n.stage(l, "index", 2)) // as when a holder is down, and the same bytes are uploaded again
 		earlier, err := l.Earlier("app")
-		if err != nil || earlier.Files[0].Version != good || earlier.Replaces != present {
+		if err != nil || earlier.Files[0].Stored != good || earlier.Replaces != present {
 			n.Fatalf("the earlier release is %+v: %v", earlier, err)
 		}
 
@@ -212,12 +211,12 @@ func TestAFleetThatJoinsAtOnceOverLongLinksIsAdmitted(t *testing.T) {
 func TestAnEntryHasRoomForTheLargestRelease(t *testing.T) {
 	simulate(t, shape{sites: 3, boxes: 3}, func(n *network) {
 		var files []object.Version
-		for i := range object.Version(object.MaxReleaseFiles) {
+		for i := range object.Version(object.MaxListedFiles) {
 			files = append(files, (i+1)<<24)
 		}
 		rules := object.SiteRules{RuleFiles: object.RuleFiles{Redirects: strings.Repeat("#", object.MaxRuleBytes)}}
 		l := n.at("s2-2")
-		if _, err := l.Deploy(n.Context(), "app", files, rules, "request", 0); !errors.Is(err, catalog.ErrFileErased) {
+		if _, err := l.Deploy(n.Context(), "app", files, rules, "request", 0); !errors.Is(err, object.ErrFileErased) {
 			n.Fatalf("the deploy gave %v", err)
 		}
 		n.seen(5*time.Second, n.publish("s2-2", "maps/next"), n.all)

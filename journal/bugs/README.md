@@ -19,7 +19,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
-| [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day | `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
@@ -68,6 +67,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day |
 | [site-mates-prefetches-fill-the-link](site-mates-prefetches-fill-the-link.md) | what several boxes want soon leaves no room for starts |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetched ahead nearly every small object, though nobody there read it |
 | [abandoned-s3-copy-takes-a-later-source](abandoned-s3-copy-takes-a-later-source.md) | a copy that its client had left published a later, private version |

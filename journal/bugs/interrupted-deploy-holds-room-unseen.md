@@ -6,9 +6,8 @@
 
 **Cause.** A staged file is released by its number, which only its client knew.
 
-**Open.** A deploy whose last step is refused for good now releases its files, as one whose upload is refused did. One that is killed, or ends in a 503, leaves them for the next run to use.
-A listing of unclaimed files was built, and `rm --version` then freed them. It was not kept, since it adds to the interface.
+**Fix.** A deploy's files join [a staging](../large-releases.md), which `tidewater uploads` lists and gives up. A file that another client stages with no `?upload=` is still known only to that client.
 
-**Test.** `TestTheFileOfAnInterruptedDeployIsListedSoThatItCanBeReleased` is expected to fail. `TestADeployWhoseReleaseIsRefusedGivesBackItsFilesRoom` passes.
+**Test.** `TestAnInterruptedDeployIsListedAndLeavesNothingOnceItIsGivenUp`.
 
-**Cost.** A deploy that was refused uploads its files again.
+**Cost.** One more entry for each deploy.

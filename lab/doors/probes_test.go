@@ -128,6 +128,7 @@ func (s *story) writes() (all []probe) {
 	return append(all,
 		probe{door: "staging", method: "PUT", host: hosts[0], path: "/-/stage/docs/terms.txt", bearer: c.publisher.Token},
 		probe{door: "deploy", method: "POST", host: hosts[0], path: "/-/deploy/none", bearer: c.publisher.Token},
+		probe{door: "uploads", method: "POST", host: hosts[0], path: "/-/uploads/none", bearer: c.publisher.Token},
 		probe{door: "rollback", method: "POST", host: hosts[0], path: "/-/rollback/none", bearer: c.publisher.Token},
 		probe{door: "purge", method: "POST", host: hosts[0], path: "/-/purge/docs/", bearer: c.publisher.Token},
 	)

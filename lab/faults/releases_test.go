@@ -28,6 +28,8 @@ type app struct {
 	binary, dir string
 	vendor      body
 	scripts     []string
+	// ballasted, unless nil, has the pages of the builds that addBallast has made large.
+	ballasted map[int]bool
 }
 
 const (
@@ -116,6 +118,7 @@ func (a *app) write(files map[string]body) (dir string) {
 	if err != nil {
 		a.t.Error(err)
 	}
+	a.addBallast(dir, files[judge.IndexName].id)
 	return dir
 }
 

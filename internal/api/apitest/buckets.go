@@ -80,8 +80,8 @@ func (b *Box) RulesSince(bucket string) object.Version {
 	return rules.Since
 }
 
-// FilesOf implements api.Catalog. No file here is a release's.
-func (*Box) FilesOf(string) []object.Version { return nil }
+// IsInRelease implements api.Catalog. No file here is a release's.
+func (*Box) IsInRelease(object.Name, object.Version) bool { return false }
 
 // HeadersOf implements api.Catalog. It knows only the present rules.
 func (b *Box) HeadersOf(bucket string, release object.Version) (string, bool) {

@@ -80,6 +80,21 @@ func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[
 	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout + custody.ReadTime(largest)})
 }
 
+// BelowFloorOfMany is BelowFloor for a part of a release that holders could not read again in hashTime. So they
+// begin as they would go on: with only a look at each copy that they have lately hashed on receiving it.
+func (c *Census) BelowFloorOfMany(ctx context.Context, versions []object.Version) map[object.Version]bool {
+	var recent, unvouched []object.Version
+	for _, v := range versions {
+		if rec, _ := c.cfg.Ledger.Lookup(v); c.cfg.Ledger.Age(rec) < recentlyHashed {
+			recent = append(recent, v)
+		} else {
+			unvouched = append(unvouched, v)
+		}
+	}
+	short := c.short(ctx, recent, &count{enough: custody.Whole, timeout: roundTimeout})
+	return c.BelowFloor(ctx, slices.AppendSeq(unvouched, maps.Keys(short)))
+}
+
 // Unreachable returns those of the versions for which no box vouched. Holders only look at their files, since it is asked often.
 func (c *Census) Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool {
 	return c.short(ctx, versions, &count{enough: anyHolder, timeout: roundTimeout})

@@ -22,7 +22,7 @@ type View interface {
 	HostFreed(host string) object.Version
 	Bucket(name string) object.Bucket
 	RulesSince(bucket string) object.Version
-	FilesOf(bucket string) []object.Version
+	IsInRelease(name object.Name, stored object.Version) bool
 	Newest(object.Name) (object.Record, bool)
 	Forgotten(object.Name) object.Version
 	IsUnconfirmed(object.Version) bool

@@ -54,7 +54,7 @@ func ParseRelease(view View, bucket string, number object.Version, stored *objec
 	made.SetsEncoding = strings.Contains(strings.ToLower(stored.Headers), "content-encoding")
 	made.Number = number
 	made.HasNotFoundPage = stored.HasNotFoundPage
-	made.Files = func() []object.Version { return view.FilesOf(bucket) }
+	made.Has = view.IsInRelease
 	if stored.RuleFiles != (object.RuleFiles{}) {
 		made.Rules = rules.Stored(stored.RuleFiles)
 	}

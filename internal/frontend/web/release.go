@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/frontend/web/rules"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -25,12 +26,20 @@ const maxManifestBytes = 16 << 20
 type manifest struct {
 	Files []object.File    `json:"files"`
 	Rules object.RuleFiles `json:"rules"`
+	// Root, with the Upload that has had the pages, stands for Files.
+	Root   string           `json:"root"`
+	Upload object.StagingID `json:"upload"`
+	// Count is how many files an upload will have.
+	Count int64 `json:"count"`
 }
 
 // A deployment is the answer to a deploy or a rollback: the new release, or else the keys that must be staged first.
 type deployment struct {
 	Release object.Version `json:"release,omitempty"`
 	Missing []string       `json:"missing,omitempty"`
+	// Differs means that the upload lacks the root that was offered, and IsBusy that the last release is not yet settled.
+	Differs bool `json:"differs,omitempty"`
+	IsBusy  bool `json:"busy,omitempty"`
 	// Removed are the keys of a rollback's release that a publisher had deleted.
 	Removed []string `json:"removed,omitempty"`
 }
@@ -43,11 +52,8 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 		return nil
 	}
 	kind, bucket, _ := strings.Cut(strings.TrimPrefix(path, "-/"), "/")
-	ctx, grant, err := fe.authenticateWriter(r)
+	ctx, grant, err := fe.authenticatePublisher(r, bucket)
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(object.CheckBucket(bucket), grant.MayPublish(bucket)); err != nil {
 		return err
 	}
 	request := first(r.Header, "Idempotency-Key")
@@ -61,16 +67,12 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	defer pass.Leave()
 	var offered manifest
 	if kind == "deploy" {
-		offered, err = readManifest(pass.Body(reply.Upload(w, r, object.MaxBytes)))
+		err = readJSON(pass.Body(reply.Upload(w, r, object.MaxBytes)), &offered)
 		if err != nil {
 			return err
 		}
 	}
-	// Another box may have just made the release to be rolled back, or taken the first try of this request.
-	if err := fe.cfg.Releaser.CatchUp(ctx); err != nil {
-		return err
-	}
-	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
+	if err := fe.catchUp(ctx, grant); err != nil {
 		return err
 	}
 
@@ -79,10 +81,12 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	done.Release, err = fe.cfg.Releaser.Repeat(ctx, bucket, request)
 	switch {
 	case done.Release != 0 && kind == "rollback":
-		done.Removed = fe.leftOutBy(bucket, done.Release)
+		done.Removed = fe.cfg.Releaser.LeftOut(bucket, done.Release)
 	case err != nil || done.Release != 0:
 	case kind == "rollback":
 		done, err = fe.rollBack(ctx, r, grant, bucket, request)
+	case offered.Upload != "" && offered.Files == nil:
+		done, err = fe.deployUpload(ctx, bucket, offered, request)
 	default:
 		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
@@ -99,6 +103,23 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	return nil
 }
 
+// authenticatePublisher is authenticateWriter for a request about a whole bucket.
+func (fe *Frontend) authenticatePublisher(r *http.Request, bucket string) (context.Context, access.Grant, error) {
+	ctx, grant, err := fe.authenticateWriter(r)
+	if err != nil {
+		return ctx, grant, err
+	}
+	return ctx, grant, errors.Join(object.CheckBucket(bucket), grant.MayPublish(bucket))
+}
+
+// catchUp precedes each step of a release, since another box may have just taken the step before, or this one's first try.
+func (fe *Frontend) catchUp(ctx context.Context, grant access.Grant) error {
+	if err := fe.cfg.Releaser.CatchUp(ctx); err != nil {
+		return err
+	}
+	return fe.cfg.Keyring.Recheck(grant)
+}
+
 // manifestMemory is roughly what a manifest of some length takes: as text, with a buffer's slack, and as files.
 func manifestMemory(size int64) int64 {
 	const copies = 3
@@ -108,29 +129,27 @@ func manifestMemory(size int64) int64 {
 	return copies * size
 }
 
-func readManifest(body io.Reader) (offered manifest, err error) {
+func readJSON(body io.Reader, into any) error {
 	decoder := json.NewDecoder(io.LimitReader(body, maxManifestBytes))
 	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&offered)
+	err := decoder.Decode(into)
 	if _, refused := errors.AsType[*object.Refusal](err); err != nil && !refused {
 		err = object.Refuse(object.Malformed, "the body must be the list of files, as JSON of at most %d bytes: %v", maxManifestBytes, err)
 	}
-	return offered, err
+	return err
 }
 
 // deploy makes a release of files that are all saved, or else says which are not.
 func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
 	files := offered.Files
-	err = checkFiles(bucket, files)
+	if offered.Upload != "" || offered.Root != "" {
+		return done, object.Refuse(object.Malformed, "a release has \"files\", or else an \"upload\" and its \"root\"")
+	}
+	err = cmp.Or(checkCount(int64(len(files)), object.MaxListedFiles), fe.checkFiles(bucket, files))
 	if err != nil {
 		return done, err
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
-	for _, file := range files {
-		if err := settings.Powers.CheckReleaseKey(file.Key); err != nil {
-			return done, err
-		}
-	}
 	parsed, err := rules.Parse(offered.Rules, settings.Hosts)
 	if err == nil {
 		err = parsed.CheckFiles(files, settings.IndexKey())
@@ -138,33 +157,47 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 	if err != nil {
 		return done, err
 	}
+	chosen, missing := fe.findSaved(ctx, bucket, files, false)
+	if missing != nil {
+		return deployment{Missing: missing}, nil
+	}
+	site := object.SiteRules{RuleFiles: offered.Rules, HasNotFoundPage: hasNotFoundPage(files)}
+	done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
+	return done, err
+}
+
+func hasNotFoundPage(files []object.File) bool {
+	return slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage })
+}
+
+// findSaved gives a saved version for each file, or else zero, and the keys of those that have none.
+func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object.File, isLarge bool) (chosen []object.Version, missing []string) {
 	candidates := make([][]object.Record, len(files))
 	for i, file := range files {
 		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
 	}
-	chosen := fe.chooseSaved(ctx, candidates)
+	chosen = fe.chooseSaved(ctx, candidates, isLarge)
 	for i, file := range files {
 		if chosen[i] == 0 {
-			done.Missing = append(done.Missing, file.Key)
+			missing = append(missing, file.Key)
 		}
 	}
-	if done.Missing == nil {
-		site := object.SiteRules{
-			RuleFiles:       offered.Rules,
-			HasNotFoundPage: slices.ContainsFunc(files, func(f object.File) bool { return f.Key == object.NotFoundPage }),
-		}
-		done.Release, err = fe.cfg.Releaser.Deploy(ctx, bucket, chosen, site, request, 0)
-	}
-	return done, err
+	return chosen, missing
 }
 
 // chooseSaved gives, for each file, the first of its candidates that is on its floor in every variant, and not withheld from the trusted holders, or else zero.
-func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record) []object.Version {
+// isLarge says that they are a part of a release of more than MaxListedFiles.
+func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record, isLarge bool) []object.Version {
 	var variants []object.Version
 	for _, rec := range slices.Concat(candidates...) {
 		variants = append(variants, variantsOf(rec)...)
 	}
-	unsaved := fe.cfg.Census.BelowFloor(ctx, variants)
+	var unsaved map[object.Version]bool
+	if isLarge {
+		unsaved = fe.cfg.Census.BelowFloorOfMany(ctx, variants)
+	} else {
+		unsaved = fe.cfg.Census.BelowFloor(ctx, variants)
+	}
 	var withheld map[object.Version]bool
 	if fe.cfg.TrustedHolders != nil {
 		withheld = fe.cfg.TrustedHolders.Withheld(ctx, slices.DeleteFunc(variants, func(v object.Version) bool { return unsaved[v] }))
@@ -181,14 +214,19 @@ func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Recor
 	return chosen
 }
 
-// checkFiles refuses a list that can't be a release.
-func checkFiles(bucket string, files []object.File) error {
-	if len(files) == 0 {
+func checkCount(files, most int64) error {
+	if files == 0 {
 		return object.Refuse(object.Malformed, "a release must have a file")
 	}
-	if len(files) > object.MaxReleaseFiles {
-		return object.Refuse(object.TooLarge, "a release may have at most %d files", object.MaxReleaseFiles)
+	if files > most {
+		return object.Refuse(object.TooLarge, "a release may have at most %d files, or %d if one request lists them", object.MaxReleaseFiles, object.MaxListedFiles)
 	}
+	return nil
+}
+
+// checkFiles refuses a list that can't be a part of a release.
+func (fe *Frontend) checkFiles(bucket string, files []object.File) error {
+	powers := fe.cfg.Catalog.Bucket(bucket).Powers
 	listed := map[object.Name]bool{}
 	for _, file := range files {
 		name, err := object.ParseName(bucket + "/" + file.Key)
@@ -202,6 +240,9 @@ func checkFiles(bucket string, files []object.File) error {
 			return object.Refuse(object.Malformed, "the release lists %s twice", name)
 		}
 		listed[name] = true
+		if err := powers.CheckReleaseKey(file.Key); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +20,8 @@ const (
 	restageTime = 20 * time.Second
 	// rollbackTries is how many removals of its files a rollback may lose to.
 	rollbackTries = 4
+	// pagesAtOnce is how many censuses one rollback has under way.
+	pagesAtOnce = 8
 	// maxRestaging is how many files one rollback saves again at once.
 	maxRestaging = 8
 	// maxLinksSearched bounds the search for a file among its name's versions. Only a publish by hand comes between two releases' links.
@@ -38,30 +39,20 @@ func (fe *Frontend) rollBack(ctx context.Context, r *http.Request, grant access.
 	return done, object.Refuse(object.NotNow, "files of bucket %s kept being removed, so this box did not roll back; try again", bucket)
 }
 
-// leftOutBy gives the keys that a rollback did not bring back, for as long as it is the bucket's present release.
-func (fe *Frontend) leftOutBy(bucket string, rollback object.Version) (keys []string) {
-	earlier, _ := fe.cfg.Releaser.Earlier(bucket) // which says this much even if there is no going back
-	if earlier.Replaces != rollback {
-		return nil
-	}
-	for _, name := range earlier.LeftOut {
-		keys = append(keys, name.Key())
-	}
-	return keys
-}
-
 var errRemovedMeanwhile = object.Refuse(object.Conflict, "a file was removed during the rollback")
 
 // checkRemoved tests what a rollback assumes. If another release has come, the ledger refuses it for that, or knows it for a repeat.
 func (fe *Frontend) checkRemoved(bucket string, planned object.Release) error {
-	present, err := fe.cfg.Releaser.Earlier(bucket)
-	if present.Replaces == planned.Replaces && (err != nil || !slices.Equal(present.Removed, planned.Removed)) {
+	if fe.cfg.Catalog.Bucket(bucket).Release == planned.Replaces && fe.cfg.Releaser.WasRemovedSince(bucket, planned) {
 		return errRemovedMeanwhile
 	}
 	return nil
 }
 
 func (fe *Frontend) tryRollback(ctx context.Context, r *http.Request, grant access.Grant, bucket, request string) (done deployment, err error) {
+	if err := fe.cfg.Releaser.AwaitSettled(ctx, bucket); err != nil {
+		return done, err
+	}
 	release, err := fe.cfg.Releaser.Earlier(bucket)
 	if err != nil {
 		return done, err
@@ -75,8 +66,11 @@ func (fe *Frontend) tryRollback(ctx context.Context, r *http.Request, grant acce
 	if len(release.Files) == 0 {
 		return done, object.Refuse(object.ConditionFailed, "every file of the earlier release has been removed, so nothing changed; --restore-removed brings them back")
 	}
-	if err := fe.cfg.Catalog.Bucket(bucket).Powers.CheckRelease(release.Files); err != nil {
-		return done, err
+	powers := fe.cfg.Catalog.Bucket(bucket).Powers
+	for _, file := range release.Files {
+		if err := powers.CheckReleaseKey(file.Key); err != nil {
+			return done, err
+		}
 	}
 	for _, name := range release.Removed {
 		done.Removed = append(done.Removed, name.Key())
@@ -88,16 +82,18 @@ func (fe *Frontend) tryRollback(ctx context.Context, r *http.Request, grant acce
 // deployAgain is held to the floor as a deploy is. But a rollback is wanted most when other things are
 // failing, so it does not wait for repair: it reads any file that is below its floor, and stages that afresh.
 func (fe *Frontend) deployAgain(ctx context.Context, grant access.Grant, bucket string, release object.Release, request string) (object.Version, error) {
-	candidates := make([][]object.Record, len(release.Files))
-	for i, file := range release.Files {
-		candidates[i] = append(candidates[i], file)
-		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
-			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
-				candidates[i] = append(candidates[i], other)
-			}
-		}
+	chosen := make([]object.Version, len(release.Files))
+	var pages errgroup.Group
+	pages.SetLimit(pagesAtOnce)
+	for first := 0; first < len(chosen); first += maxPageFiles {
+		end := min(first+maxPageFiles, len(chosen))
+		pages.Go(func() error {
+			return fe.chooseAgain(ctx, release.Files[first:end], chosen[first:end], len(chosen) > object.MaxListedFiles)
+		})
 	}
-	chosen := fe.chooseSaved(ctx, candidates)
+	if err := pages.Wait(); err != nil {
+		return 0, err
+	}
 
 	restageCtx, cancel := context.WithTimeout(ctx, restageTime)
 	defer cancel()
@@ -106,7 +102,11 @@ func (fe *Frontend) deployAgain(ctx context.Context, grant access.Grant, bucket 
 	for i, file := range release.Files {
 		if chosen[i] == 0 {
 			restaging.Go(func() (err error) {
-				chosen[i], err = fe.restage(restageCtx, grant, file)
+				rec, kept := fe.cfg.Releaser.Lookup(file.Stored)
+				if !kept {
+					return object.ErrFileErased
+				}
+				chosen[i], err = fe.restage(restageCtx, grant, rec)
 				return err
 			})
 		}
@@ -116,6 +116,25 @@ func (fe *Frontend) deployAgain(ctx context.Context, grant access.Grant, bucket 
 	}
 	ctx = caller.Assuming(ctx, func() error { return fe.checkRemoved(bucket, release) })
 	return fe.cfg.Releaser.Deploy(ctx, bucket, chosen, release.Rules, request, release.Replaces)
+}
+
+// chooseAgain fills chosen with a saved version that is like each of some files, where there is one.
+func (fe *Frontend) chooseAgain(ctx context.Context, files []object.ReleaseFile, chosen []object.Version, isLarge bool) error {
+	candidates := make([][]object.Record, len(files))
+	for i, listed := range files {
+		file, kept := fe.cfg.Releaser.Lookup(listed.Stored)
+		if !kept {
+			return object.ErrFileErased
+		}
+		candidates[i] = append(candidates[i], file)
+		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
+			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
+				candidates[i] = append(candidates[i], other)
+			}
+		}
+	}
+	copy(chosen, fe.chooseSaved(ctx, candidates, isLarge))
+	return nil
 }
 
 // restage saves a staged file's bytes as a new staged version, from whatever copy can be read.

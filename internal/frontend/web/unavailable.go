@@ -3,7 +3,6 @@ package web
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -25,7 +24,7 @@ func (fe *Frontend) sendUnavailable(ctx context.Context, w http.ResponseWriter, 
 	if rec.Stored == 0 {
 		return err
 	}
-	if _, isInRelease := slices.BinarySearch(fe.cfg.Catalog.FilesOf(bucket), rec.Stored); !isInRelease {
+	if !fe.cfg.Catalog.IsInRelease(name, rec.Stored) {
 		return err
 	}
 	a.target.ErrorPage = name

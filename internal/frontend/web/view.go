@@ -82,12 +82,11 @@ func (p *parsedReleases) Of(view resolve.View, bucket string, number object.Vers
 	known, ok := entry.(*resolve.Release)
 	if !ok || known.Number != number || known.Text != text {
 		known = resolve.ParseRelease(view, bucket, number, stored)
-		known.Files = sync.OnceValue(known.Files)
 		p.byBucket.Store(bucket, known)
 	}
 	if p.isOfExcerpts {
 		known = new(*known)
-		known.Files = func() []object.Version { return view.FilesOf(bucket) }
+		known.Has = view.IsInRelease
 	}
 	return known
 }

@@ -119,6 +119,8 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
 	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
 		err = fe.serveRelease(w, r, path)
+	case strings.HasPrefix(path, uploadsPrefix):
+		err = fe.serveUploads(w, r, path)
 	case strings.HasPrefix(path, purgePrefix):
 		err = fe.servePurge(w, r, path)
 	case strings.HasPrefix(path, "-/"):

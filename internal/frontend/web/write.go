@@ -70,10 +70,17 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err := checkWrite(r, version, condition, staged); err != nil {
 		return err
 	}
+	var slot object.Slot
+	if staged {
+		slot, err = fe.slotFor(ctx, r, name)
+		if err != nil {
+			return err
+		}
+	}
 	began := time.Now()
 	var rec object.Record
 	if r.Method == http.MethodPut {
-		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Patience: patience}, permit)
+		rec, err = fe.publish(ctx, w, r, grant, api.Upload{Name: name, Condition: condition, Staged: staged, Slot: slot, Patience: patience}, permit)
 	} else {
 		rec, err = fe.remove(ctx, w, r, grant, removal{name: name, version: version, condition: condition, permit: permit})
 	}

@@ -67,7 +67,7 @@ func nextEdit(commands []Command, entries []chain.Entry) []Command {
 	for _, e := range entries {
 		c := commandOf(e.Command)
 		commands = append(commands, c)
-		if c.isRelease() || c.Op == OpTransact || c.Op == OpAbortStaging || c.Op == OpTick || c.Op == OpSweep {
+		if c.isRelease() || c.Op == OpTransact || c.Op == OpAmend || c.Op == OpAbortStaging || c.Op == OpFormat || c.Op == OpTick || c.Op == OpSweep {
 			break
 		}
 	}
@@ -138,6 +138,7 @@ func (s *step) apply(c Command) {
 		}
 		if before < Format6 && s.Format >= Format6 {
 			s.WriteOffs.Horizon = s.Mark.Position
+			s.beginManifests()
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
@@ -157,6 +158,9 @@ func (s *step) apply(c Command) {
 		s.dateReleases()
 		s.sweep()
 	case OpSweep:
+		if s.Format >= Format6 {
+			s.endGrace()
+		}
 		s.sweep()
 	case OpDate:
 		s.advanceTime(c.Time)
@@ -206,8 +210,10 @@ func (s *step) request(c Command, newest object.Record) Result {
 	case OpOpenStaging:
 		return Result{Refused: s.openStaging(c.Staging)}
 	case OpAbortStaging:
-		return Result{Refused: s.abortStaging(keyOfStaging(c.Key, c.Record.Slot.Staging))}
-	case OpDeploy, OpRollback:
+		return Result{Refused: s.abortStaging(c.stagingKey())}
+	case OpAmend:
+		return Result{Refused: s.amend(c)}
+	case OpDeploy, OpRollback, OpRelease:
 		return s.deploy(c)
 	case OpTransact:
 		return s.transact(c)
@@ -255,6 +261,8 @@ func (s *step) request(c Command, newest object.Record) Result {
 }
 
 func (s *step) publish(r, previous object.Record) {
+	s.settleName(r.Name)
+	s.noteOverwritten(r.Name)
 	r.Staged = false
 	r = s.store(r, previous)
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
@@ -285,13 +293,17 @@ func (s *step) store(r, previous object.Record) object.Record {
 
 // stamp gives a record its place, after its name's newest.
 func (s *step) stamp(r, previous object.Record) object.Record {
-	r.Version = s.Mark.Position
+	return s.date(placed(r, previous, s.Mark.Position, s.Time.ElapsedMs), previous)
+}
+
+// placed is a record at a position and a time of the ledger's, with no date yet.
+func placed(r, previous object.Record, position object.Version, elapsedMs int64) object.Record {
+	r.Version = position
 	r.Previous = previous.Version
-	r.ElapsedMs = s.Time.ElapsedMs
+	r.ElapsedMs = elapsedMs
 	r.Stub = nil
 	r.Slot = object.Slot{}
 	r.Dating = nil
-	r = s.date(r, previous)
 	r.IdleMs = 0
 	if r.Deleted && previous.Version != 0 {
 		r.IdleMs = r.ElapsedMs - previous.ElapsedMs + previous.IdleMs
@@ -320,6 +332,7 @@ func (s *step) raiseHorizon(bucket string, deletion object.Version) {
 
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
+	s.settleName(r.Name)
 	s.reviewQueriesOf(&r)
 	s.dropTags(&r)
 	s.dropReplacement(&r)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -17,6 +18,8 @@ type bucketIndex struct {
 	freed  freedHosts
 	// stamp tells one index from another, and keeps neither in memory.
 	stamp *byte
+	// listedFiles has the []object.Version of each bucket's release, once that has been asked for. It is unused from Format6.
+	listedFiles sync.Map
 }
 
 func indexBuckets(v *tables.View) *bucketIndex {

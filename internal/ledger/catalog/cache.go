@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"hash/maphash"
+	"strings"
 	"sync/atomic"
 
 	"harborline.example/tidewater/internal/object"
@@ -53,6 +54,16 @@ func (c *newestCache) forget(name object.Name) {
 	for i := range set {
 		if r := set[i].Load(); r != nil && r.Name == name {
 			set[i].Store(nil)
+		}
+	}
+}
+
+func (c *newestCache) forgetUnder(prefix string) {
+	for set := range c.slots {
+		for way := range cacheWays {
+			if r := c.slots[set][way].Load(); r != nil && strings.HasPrefix(string(r.Name), prefix) {
+				c.slots[set][way].Store(nil)
+			}
 		}
 	}
 }

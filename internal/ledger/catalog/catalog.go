@@ -74,6 +74,8 @@ type Summary struct {
 	// Stewards are the trusted boxes that work for the network in the voters' place. There are none
 	// until a leader has appointed some. The slice is never modified.
 	Stewards []roster.Box `cbor:"65,keyasint,omitempty"`
+	// Switches are the releases that are not yet settled, at most one for a bucket. The slice is never modified.
+	Switches []Switch `cbor:"80,keyasint,omitempty"`
 	// Attested is the latest attestation, if there has been any. It is never modified.
 	Attested *Attestation `cbor:"190,keyasint,omitempty"`
 }

@@ -45,6 +45,9 @@ func (s *step) noteChanged(r *object.Record) {
 func (s *step) noteClosed(bucket string, was, now object.Bucket) {
 	none := &object.Powers{}
 	isSame := was.Private == now.Private && slices.Equal(cmp.Or(was.Powers, none).Writable, cmp.Or(now.Powers, none).Writable)
+	if !isSame {
+		s.spoil(bucket)
+	}
 	if s.Format < Format5 || !now.HasPrivate() || isSame && was.HasPrivate() {
 		return
 	}

@@ -112,6 +112,9 @@ type Command struct {
 	Uploads []object.UploadID `cbor:"17,keyasint,omitempty"`
 	// Staging is what an OpOpenStaging opens.
 	Staging *object.Staging `cbor:"18,keyasint,omitempty"`
+	// Keys are those that an OpAmend drops, or those that a rollback leaves out. Checked goes with an OpRelease.
+	Keys    []string `cbor:"19,keyasint,omitempty"`
+	Checked Checked  `cbor:"23,keyasint,omitzero"`
 	// DefaultQuota is for a bucket that has an origin and no quota of its own. The proposer works it out from the roster.
 	DefaultQuota int64 `cbor:"30,keyasint,omitempty"`
 	// TicketUntil is the Until of the ticket that an OpAdopt's upload had.
@@ -164,6 +167,8 @@ func (c Command) Check(from roster.Member) error {
 		return cmp.Or(c.Staging.Check(), object.CheckOwnBucket(c.Staging.Name.Bucket()))
 	case c.isRelease():
 		return cmp.Or(object.CheckBucket(c.Key), object.CheckIdempotencyKey(string(c.Value)))
+	case c.Op == OpAmend && len(c.Files)+len(c.Keys) > MaxAmended:
+		return object.Refuse(object.TooLarge, "one request may amend at most %d files", MaxAmended)
 	case c.Op == OpTransact:
 		return object.CheckBucket(c.Key)
 	case c.Op == OpPurge:

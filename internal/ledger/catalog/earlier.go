@@ -26,6 +26,15 @@ type history struct {
 	Unlike *pastRelease `cbor:"7,keyasint,omitzero"`
 	// RollbackTarget, from Format5 on, is what earlier gave when the present release was made, if that had more files.
 	RollbackTarget Files `cbor:"8,keyasint,omitempty"`
+
+	// From Format6 a history lists no files, and RulesBefore are the earlier release's.
+
+	// Undoes is the release whose undoKey has the earlier one, or zero if there is none.
+	Undoes object.Version `cbor:"9,keyasint,omitempty"`
+	// LeftOut are the keys that the present release, if it is a rollback, did not bring back.
+	LeftOut []string `cbor:"10,keyasint,omitempty"`
+	// Replaced are the last release's rules, until the present one is settled.
+	Replaced *object.SiteRules `cbor:"11,keyasint,omitzero"`
 }
 
 type pastRelease struct {
@@ -67,44 +76,130 @@ func (c *Catalog) Deployed(bucket, request string) bool {
 	return repeat
 }
 
-// Earlier describes the last of a bucket's releases that differs from its present one.
-func (c *Catalog) Earlier(bucket string) (object.Release, error) {
+// Earlier describes the last of a bucket's releases that differs from its present one. The bucket must be settled.
+// A file of it may have been erased.
+func (c *Catalog) Earlier(bucket string) (release object.Release, err error) {
 	var h history
-	var release object.Release
-	var isRepeat bool
+	var format Format
+	var changed []string // the keys whose names may have been written since
 	c.store.View(func(v *tables.View) {
+		m := mirrorOf(v)
 		h, _ = get[history](v, releases, bucket)
-		settings := mirrorOf(v).bucket(bucket)
-		release.Replaces = settings.Release
-		back := Command{Op: OpDeploy, Key: bucket, Files: h.earlier().Files, Rules: h.earlier().Rules}
-		plan := planRelease(v, settings, h, back)
-		for _, file := range filesOf(v, bucket, h.RollbackTarget) {
-			if !plan.stays(file) {
-				release.LeftOut = append(release.LeftOut, file.Name)
-			}
+		format = m.summary.Format
+		release = object.Release{Replaces: m.bucket(bucket).Release, AsOf: m.summary.Mark.Position, Rules: h.earlier().Rules}
+		switch {
+		case switchOf(v, bucket) != nil:
+			err = ErrUnsettled
+		case h.Undoes == 0 && len(h.earlier().Files) == 0:
+			err = object.Refuse(object.NotFound, "bucket %s has no earlier release to go back to", bucket)
+		case format < Format6:
+			release.Files, err = listedEarlier(v, bucket, h)
 		}
-		isRepeat = len(plan.files) == len(back.Files) && plan.repeats(h)
 	})
-	earlier := h.earlier()
-	if len(earlier.Files) == 0 {
-		return release, object.Refuse(object.NotFound, "bucket %s has no earlier release to go back to", bucket)
+	if err != nil {
+		return release, err
 	}
-	if isRepeat { // which only an earlier build can have left
-		return release, object.Refuse(object.NotFound, "the release before bucket %s's present one is just the same, and no earlier one was recorded; deploy the folder that you want", bucket)
+	if format >= Format6 {
+		release.Files = c.Manifest(bucket, undoID(h.Undoes), object.KeyRange{}, anyCount)
+		changed = c.keysIn(undoKey(bucket, h.Undoes).layer(), layer{table: manifests, prefix: overwrittenPrefix + bucket + "/"})
 	}
-	release.Rules = earlier.Rules
-	for _, version := range earlier.Files.versions() {
-		file, kept := c.Lookup(version)
-		if !kept {
-			return release, ErrFileErased
+	for _, file := range release.Files {
+		if _, isChanged := slices.BinarySearch(changed, file.Key); !isChanged && format >= Format6 {
+			continue
 		}
-		release.Files = append(release.Files, file)
-		if c.wasRemoved(file) {
-			release.Removed = append(release.Removed, file.Name)
+		r, kept := c.Lookup(file.Stored)
+		if !kept {
+			return release, object.ErrFileErased
+		}
+		if c.wasRemoved(r) {
+			release.Removed = append(release.Removed, r.Name)
 		}
 	}
 	return release, nil
 }
+
+// keysIn lists all the keys of some layers, in order.
+func (c *Catalog) keysIn(layers ...layer) (keys []string) {
+	for from, more := "", true; more; {
+		c.store.View(func(v *tables.View) {
+			rows := mergeRows(v, layers, from, rowsPerView)
+			more = len(rows) == rowsPerView
+			for _, row := range rows {
+				keys = append(keys, row.key)
+				from = row.key + "\x00"
+			}
+		})
+	}
+	return keys
+}
+
+// listedEarlier gives the files of the earlier release, before Format6.
+func listedEarlier(v *tables.View, bucket string, h history) (files []object.ReleaseFile, _ error) {
+	back := Command{Op: OpDeploy, Key: bucket, Files: h.earlier().Files, Rules: h.earlier().Rules}
+	plan := planRelease(v, mirrorOf(v).bucket(bucket), h, back)
+	if len(plan.files) < len(back.Files) {
+		return nil, object.ErrFileErased
+	}
+	if plan.repeats(h) { // which only an earlier build can have left
+		return nil, object.Refuse(object.NotFound, "the release before bucket %s's present one is just the same, and no earlier one was recorded; deploy the folder that you want", bucket)
+	}
+	for _, file := range plan.files {
+		files = append(files, object.ReleaseFile{Key: file.Name.Key(), Stored: file.Version})
+	}
+	return files, nil
+}
+
+// LeftOut gives the keys that a rollback did not bring back, for as long as it is its bucket's present release.
+// If they are many, it gives the first.
+func (c *Catalog) LeftOut(bucket string, rollback object.Version) (keys []string) {
+	c.store.View(func(v *tables.View) {
+		if mirrorOf(v).bucket(bucket).Release == rollback {
+			h, _ := get[history](v, releases, bucket)
+			keys = append(h.LeftOut, boundedKeys(leftOut(v, bucket, h))...)
+		}
+	})
+	return keys
+}
+
+// LeftOutOf gives the first keys of a bucket's earlier release that some files lack, from Format6.
+func (c *Catalog) LeftOutOf(bucket string, files []object.ReleaseFile) []string {
+	var names []object.Name
+	earlier := c.Manifest(bucket, undoID(c.historyOf(bucket).Undoes), object.KeyRange{}, anyCount)
+	for change := range object.Differences(earlier, files) {
+		if change.Stored == 0 {
+			names = append(names, object.Name(bucket+"/"+change.Key))
+		}
+	}
+	return boundedKeys(names)
+}
+
+// WasRemovedSince reports whether any of an earlier release's files has had its name deleted since that was described.
+func (c *Catalog) WasRemovedSince(bucket string, release object.Release) (was bool) {
+	c.scan(release.AsOf, func(_ *tables.View, row []byte) bool {
+		if r := decode[object.Record](row); r.Deleted && r.Origin == nil && r.Name.Bucket() == bucket {
+			_, was = slices.BinarySearchFunc(release.Files, r.Name.Key(), func(f object.ReleaseFile, key string) int { return cmp.Compare(f.Key, key) })
+		}
+		return !was
+	})
+	return was
+}
+
+// leftOut gives the names that a rollback did not bring back, before Format6.
+func leftOut(v *tables.View, bucket string, h history) (names []object.Name) {
+	if len(h.RollbackTarget) == 0 {
+		return nil
+	}
+	plan := releasePlan{current: filesOf(v, bucket, h.Files)}
+	for _, file := range filesOf(v, bucket, h.RollbackTarget) {
+		if !plan.stays(file) {
+			names = append(names, file.Name)
+		}
+	}
+	return names
+}
+
+// ErrUnsettled refuses what has to wait for a switch.
+var ErrUnsettled = object.Refuse(object.NotNow, "the bucket's last release is being served, but is still being recorded, so nothing changed; try again in a moment")
 
 // wasRemoved reports whether a publisher has deleted a file's name since that last had the file, whatever it has published there since.
 // It passes over the deletion of another release's file, if a release has since given the name one again.
@@ -136,12 +231,10 @@ func (c *Catalog) isPublishersDeletion(r object.Record) bool {
 	return hasOwnEntry
 }
 
-// ErrFileErased refuses a release that needs a version which is gone.
-var ErrFileErased = object.Refuse(object.ConditionFailed, "a file of that release is no longer kept, so nothing changed; deploy its folder again")
-
 // dating is all of a history that a tick needs to decode.
 type dating struct {
-	CarriedMs *int64 `cbor:"6,keyasint,omitzero"`
+	Undoes    object.Version `cbor:"9,keyasint,omitempty"`
+	CarriedMs *int64         `cbor:"6,keyasint,omitzero"`
 }
 
 // dateReleases is what a tick did before Format4, when there was no sweep to date a release.
@@ -156,17 +249,23 @@ func (s *step) dateReleases() {
 	}
 }
 
-// noteErasure enters the release at hand in its bucket's history.
-func (s *step) noteRelease(was history, plan releasePlan, c Command) {
-	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders}
-	now.CarriedMs = cmp.Or(was.CarriedMs, new(int64)) // nil would pass for an earlier build's release
+// withRelease notes a release's request, and its time unless the bucket has an expiry.
+func (h history) withRelease(c *Command, release object.Version, elapsedMs int64, expires bool) history {
+	h.CarriedMs = cmp.Or(h.CarriedMs, new(int64)) // nil would pass for an earlier build's release
 	if len(c.Value) > 0 {
-		forgotten := max(0, len(was.Orders)+1-rememberedDeploys)
-		now.Orders = append(was.Orders[forgotten:], keyedDeploy{Request: string(c.Value), Release: s.Mark.Position})
+		forgotten := max(0, len(h.Orders)+1-rememberedDeploys)
+		h.Orders = append(h.Orders[forgotten:], keyedDeploy{Request: string(c.Value), Release: release})
 	}
-	if !plan.expires {
-		now.CarriedMs = new(s.Time.ElapsedMs)
+	if !expires {
+		h.CarriedMs = new(elapsedMs)
 	}
+	return h
+}
+
+// noteRelease enters the release at hand in its bucket's history, before Format6.
+func (s *step) noteRelease(was history, plan releasePlan, c Command) {
+	now := history{Files: plan.steps, Before: was.Files, RulesBefore: plan.oldRules, Orders: was.Orders, CarriedMs: was.CarriedMs}
+	now = now.withRelease(&c, s.Mark.Position, s.Time.ElapsedMs, plan.expires)
 	if target := was.earlier().Files; s.Format >= Format5 && len(plan.steps) < len(target) {
 		now.RollbackTarget = target
 	}

@@ -16,6 +16,7 @@ const repeats tables.Table = 'r'
 
 // erase carries out an OpErase.
 func (s *step) erase(which object.Record) object.Reason {
+	s.settleName(which.Name)
 	r, ok := at(&s.View, which.Name, which.Version)
 	mayBeStaged := !ok || r.Deleted && s.Format >= Format5 // a deletion that made way for it has the same number
 	if mayBeStaged && s.discard(which.Name, which.Version) {

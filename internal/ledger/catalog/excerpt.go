@@ -23,20 +23,16 @@ func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt 
 	x := &object.Excerpt{Topic: topic}
 	var changes *touched
 	c.store.View(func(v *tables.View) {
-		changes = mirrorOf(v).touched
+		changes = mirrorOf(v).knownChanges()
 		x.AsOf = mirrorOf(v).summary.Mark.Position
 		x.Terms = termsOf(v, topic)
 		x.Spans = spansBackTo(v, historyID)
 		release := x.Bucket(topic.Name.Bucket()).Settings.Release
-		var files []object.Version
 		steps := maxTraced
 		for _, name := range topic.Names() {
 			entry := excerptEntry(v, name, &steps)
 			if stored := entry.Newest.Stored; stored != 0 {
-				if files == nil && entry.Newest.Version < release {
-					files = filesOfRelease(v, name.Bucket())
-				}
-				entry.IsInRelease = entry.Newest.Version >= release || slices.Contains(files, stored)
+				entry.IsInRelease = entry.Newest.Version >= release || isInRelease(v, name, stored)
 			}
 			x.Entries = append(x.Entries, entry)
 			x.Staged = appendStaged(x.Staged, v, &entry.Newest)

@@ -29,8 +29,13 @@ func (w *sweep) expire(r *object.Record) bool {
 		w.forgetIfSpent(newest)
 		return true
 	}
+	if w.Format >= Format6 && isInRelease(&w.View, newest.Name, newest.Stored) { // so all of its files have expired
+		w.beginSwitch(Switch{Bucket: w.bucket, Expires: true, PublishedUnixMs: w.Time.UnixMs})
+		w.stepsLeft = 0
+		return false
+	}
 	w.end(newest)
-	if newest.Stored != 0 {
+	if w.Format < Format6 && newest.Stored != 0 {
 		w.endRelease()
 	}
 	return true
@@ -69,6 +74,11 @@ func (s *step) isServices(link *object.Record) bool {
 	covers := func(prefix string) bool { return strings.HasPrefix(link.Name.Key(), prefix) }
 	if s.Format < Format5 || !bucket.Powers.IsWritable(link.Name.Key()) && !slices.ContainsFunc(bucket.OnceWritable, covers) {
 		return false
+	}
+	if s.Format >= Format6 {
+		h, _ := get[dating](&s.View, releases, name)
+		earlier := fileIn(&s.View, []layer{undoKey(name, h.Undoes).layer()}, link.Name.Key())
+		return link.Stored != earlier && !isInRelease(&s.View, link.Name, link.Stored)
 	}
 	if s.deployed.bucket != name { // a sweep is the last entry of its step, so no release comes between two calls
 		h, _ := get[history](&s.View, releases, name)

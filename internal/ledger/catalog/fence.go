@@ -94,18 +94,18 @@ func (v fenceView) lastOfBasis(b object.Basis, fence object.Version) (last objec
 		last = max(last, v.lastOrder(&Command{Key: b.Setting}))
 	}
 	if b.Bucket != "" {
-		last = max(last, v.buckets.byName[b.Bucket].Release, v.publishAfter(fence, b.Bucket))
+		last = max(last, v.buckets.byName[b.Bucket].Release, v.publishAfter(fence, func(r *object.Record) bool { return r.Name.Bucket() == b.Bucket }))
 	}
 	return last
 }
 
-// publishAfter finds a version after a position that is, or may be, a bucket's. A waiting client's fence is recent, so there are few to look at.
-func (v fenceView) publishAfter(position object.Version, bucket string) (found object.Version) {
+// publishAfter finds a version after a position that is, or may be, one that matters. A waiting client's fence is recent, so there are few to look at.
+func (v fenceView) publishAfter(position object.Version, matters func(*object.Record) bool) (found object.Version) {
 	const mostSearched = 2048
 	searched := 0
 	v.Ascend(records, numberKey(position+1), func(_ string, row []byte) bool {
 		searched++
-		if r := decode[object.Record](row); r.Name.Bucket() == bucket || searched == mostSearched {
+		if r := decode[object.Record](row); matters(&r) || searched == mostSearched {
 			found = r.Version
 		}
 		return found == 0
@@ -161,6 +161,15 @@ func (v fenceView) lastOfFiles(bucket string, files Files) (last object.Version)
 
 func (v fenceView) lastOfRelease(c *Command) object.Version {
 	return max(v.buckets.byName[c.Key].Release, v.lastOfFiles(c.Key, c.Files))
+}
+
+// lastOfStaged is lastOfRelease for an OpRelease. It looks at what was written after the fence, since the files may be a million.
+func (v fenceView) lastOfStaged(c *Command) object.Version {
+	layers := append(layersOf(v.View, c.Key), c.stagingKey().layer())
+	isOfAFile := func(r *object.Record) bool {
+		return !r.Staged && r.Name.Bucket() == c.Key && fileIn(v.View, layers, r.Name.Key()) != 0
+	}
+	return max(v.buckets.byName[c.Key].Release, v.publishAfter(c.Fence.Position, isOfAFile))
 }
 
 func (v fenceView) lastOfTransaction(c *Command) object.Version {

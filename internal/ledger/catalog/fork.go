@@ -73,7 +73,7 @@ func (c Command) ChangesVersions() bool {
 	switch c.Op {
 	case OpPublish:
 		return !c.Condition.Absent || !c.Condition.Present
-	case OpStage, OpDeploy, OpRollback, OpErase, OpForget, OpTransact, OpAbortStaging:
+	case OpStage, OpDeploy, OpRollback, OpErase, OpForget, OpTransact, OpAbortStaging, OpAmend, OpRelease:
 		return true
 	}
 	return false

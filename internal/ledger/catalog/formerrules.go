@@ -67,20 +67,6 @@ func rulesSince(v *tables.View, bucket string, settings *object.Bucket) (since o
 	return since
 }
 
-// FilesOf gives the staged versions of a bucket's present release, in order.
-func (c *Catalog) FilesOf(bucket string) (files []object.Version) {
-	c.store.View(func(v *tables.View) { files = filesOfRelease(v, bucket) })
-	return files
-}
-
-func filesOfRelease(v *tables.View, bucket string) []object.Version {
-	present, _ := get[history](v, releases, bucket)
-	for i := 1; i < len(present.Files); i++ {
-		present.Files[i] += present.Files[i-1]
-	}
-	return present.Files
-}
-
 // HeadersOf gives the text of the _headers that one of a bucket's releases had, if that is still known.
 func (c *Catalog) HeadersOf(bucket string, release object.Version) (text string, known bool) {
 	var rules formerRules

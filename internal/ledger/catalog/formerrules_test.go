@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"slices"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
@@ -11,6 +10,7 @@ func TestABucketKnowsItsPresentFilesAndWhenItsRulesLastChanged(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	page := s.stage("index.html", 1)
 	var want object.Version
+	var replaced object.Version
 	was := ""
 	for _, text := range []string{"", "a", "a", "", "", "b", ""} {
 		files := []object.Version{page, s.stage("main.js", 2)}
@@ -21,9 +21,11 @@ func TestABucketKnowsItsPresentFilesAndWhenItsRulesLastChanged(t *testing.T) {
 		}
 		was = text
 		for _, c := range []*Catalog{s.Catalog, copyOf(t, s.Catalog)} {
-			if c.RulesSince("app") != want || !slices.Equal(c.FilesOf("app"), files) {
-				t.Errorf("got %d and %v, want %d and %v", c.RulesSince("app"), c.FilesOf("app"), want, files)
+			hasJustThose := c.IsInRelease("app/index.html", page) && c.IsInRelease("app/main.js", files[1]) && !c.IsInRelease("app/main.js", replaced)
+			if c.RulesSince("app") != want || !hasJustThose {
+				t.Errorf("got %d and %v, want %d and the files %v", c.RulesSince("app"), hasJustThose, want, files)
 			}
 		}
+		replaced = files[1]
 	}
 }

@@ -28,23 +28,32 @@ func FuzzHistory(f *testing.F) {
 		f.Add(scriptOfEveryOp(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		plain := open(t)
-		troubled := open(t)
-		s := &script{data: data, catalog: plain}
-		for len(s.data) > 0 {
-			troubled = s.trouble(t, troubled)
-			entry := []chain.Entry{{Position: plain.Position() + 1, Term: uint64(s.byte() / 250), Command: s.entry()}}
-			plain.Apply(entry, func(Change) {})
-			troubled.Apply(entry, func(Change) {})
-		}
-		readEverything(t, troubled)
-		if !slices.Equal(troubled.Roster().Members(), plain.Roster().Members()) {
-			t.Error("the same entries gave two rosters")
-		}
-		if !bytes.Equal(pagesOf(t, plain), pagesOf(t, troubled)) {
-			t.Error("the same entries gave two catalogues")
-		}
+		playScript(t, data, math.MaxUint64)
+		playScript(t, data, object.Version(len(data)%64))
 	})
+}
+
+// playScript begins Format6 at a position, if it gets that far.
+func playScript(t *testing.T, data []byte, format6At object.Version) {
+	plain := open(t)
+	troubled := open(t)
+	s := &script{data: data, catalog: plain}
+	for len(s.data) > 0 {
+		troubled = s.trouble(t, troubled)
+		entry := []chain.Entry{{Position: plain.Position() + 1, Term: uint64(s.byte() / 250), Command: s.entry()}}
+		if plain.Position() == format6At {
+			entry[0].Command = wire.Encode(Command{Op: OpFormat, Format: Format6})
+		}
+		plain.Apply(entry, func(Change) {})
+		troubled.Apply(entry, func(Change) {})
+	}
+	readEverything(t, troubled)
+	if !slices.Equal(troubled.Roster().Members(), plain.Roster().Members()) {
+		t.Error("the same entries gave two rosters")
+	}
+	if !bytes.Equal(pagesOf(t, plain), pagesOf(t, troubled)) {
+		t.Error("the same entries gave two catalogues")
+	}
 }
 
 // scriptOfEveryOp has many of the entries that change the roster and the voters, which a random script seldom has.

@@ -48,6 +48,8 @@ var gates = map[Op]gate{
 	OpTransact:      {guard: ByFence, lastChange: fenceView.lastOfTransaction, fencedFrom: Format5},
 	OpDeploy:        {guard: ByWaiting, lastChange: fenceView.lastOfRelease, fencedFrom: Format4},
 	OpRollback:      {guard: ByWaiting, lastChange: fenceView.lastOfRelease, fencedFrom: Format4},
+	OpRelease:       {guard: ByWaiting, lastChange: fenceView.lastOfStaged, fencedFrom: Format6, since: Format6},
+	OpAmend:         {guard: ByToken, since: Format6},
 	OpSet:           orderGate,
 	OpConfigure:     orderGate,
 	OpEnrol:         orderGate,

@@ -227,8 +227,11 @@ func TestARollbackRemembersWhatItLeftOut(t *testing.T) {
 	s.deploy(page, s.stage("leak", 2))
 	s.deploy(s.stage("page", 3))
 	s.write("leak", 0)
-	s.deploy(page)
-	if earlier, _ := s.Earlier("app"); !slices.Equal(earlier.LeftOut, []object.Name{"app/leak"}) {
-		t.Errorf("a repeat would name %v", earlier.LeftOut)
+	rollback := s.deploy(page).Position
+	for _, f := range []Format{Format5, Format6} {
+		s.order(Command{Op: OpFormat, Format: f})
+		if keys := s.LeftOut("app", rollback); !slices.Equal(keys, []string{"leak"}) {
+			t.Errorf("in format %d a repeat would name %v", f, keys)
+		}
 	}
 }

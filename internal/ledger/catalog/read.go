@@ -117,6 +117,14 @@ func before(v *tables.View, name object.Name, below object.Version) (r object.Re
 // descend visits a name's rows below a version, newest first, until visit returns false. It doesn't step over
 // the deleted rows of the names that follow, of which an expiry leaves thousands.
 func descend(v *tables.View, name object.Name, below object.Version, visit func(object.Version, []byte) bool) {
+	version, owed := owedRow(v, name)
+	if owed == nil || version >= below || visit(version, owed) {
+		descendWritten(v, name, below, visit)
+	}
+}
+
+// descendWritten is descend without the row that a switch may owe the name.
+func descendWritten(v *tables.View, name object.Name, below object.Version, visit func(object.Version, []byte) bool) {
 	from := nameKey(name, below-1)
 	v.AscendPrefix(names, from[:len(name)+1], from, func(key string, row []byte) bool {
 		of, version := splitNameKey(key)
@@ -154,6 +162,9 @@ func at(v *tables.View, name object.Name, version object.Version) (r object.Reco
 	if row := v.Get(names, nameKey(name, version)); row != nil {
 		return recordOf(v, version, row)
 	}
+	if position, owed := owedRow(v, name); owed != nil && position == version {
+		return recordOf(v, version, owed)
+	}
 	return r, false
 }
 
@@ -173,6 +184,9 @@ func seek(v *tables.View, from string) (name object.Name, version object.Version
 		row = value
 		return false
 	})
+	if owedName, position, owed := seekOwed(v, from, name); owed != nil {
+		return owedName, position, owed
+	}
 	return name, version, row
 }
 
@@ -219,6 +233,14 @@ func (c *Catalog) Names(after object.Name, limit int) (found []object.Name) {
 		rows := 0
 		more = false
 		c.store.View(func(v *tables.View) {
+			if len(mirrorOf(v).summary.Switches) > 0 {
+				after, _, _ = seek(v, string(after)+"\x01")
+				more = after != ""
+				if more {
+					found = append(found, after)
+				}
+				return
+			}
 			v.Ascend(names, string(after)+"\x01", func(key string, _ []byte) bool {
 				if name, _ := splitNameKey(key); name != after {
 					after = name

@@ -70,8 +70,14 @@ func (p releasePlan) links(file, newest object.Record) bool {
 	return !unchanged || p.expires
 }
 
-// deploy carries out an OpDeploy or an OpRollback.
+// deploy carries out a release. Before Format6 its entry lists every file, and writes every link.
 func (s *step) deploy(c Command) Result {
+	if s.Format >= Format6 && c.Op == OpRollback {
+		return Result{Refused: object.Malformed}
+	}
+	if s.Format >= Format6 {
+		return s.release(c)
+	}
 	bucket := c.Key
 	settings := s.buckets.byName[bucket]
 	was, _ := get[history](&s.View, releases, bucket)
@@ -126,8 +132,15 @@ func (s *step) deploy(c Command) Result {
 
 // linkTo makes the record by which a command gives a staged version to its name, and counts that reference.
 func (s *step) linkTo(file object.Record, c Command) object.Record {
-	file.Stored = s.refer(file.Name, file.Version)
-	file.PublishedUnixMs = c.Record.PublishedUnixMs
+	link := asLink(file)
+	link.Stored = s.refer(file.Name, file.Version)
+	link.PublishedUnixMs = c.Record.PublishedUnixMs
+	return link
+}
+
+// asLink is a link to a staged version, with no place yet.
+func asLink(file object.Record) object.Record {
+	file.Stored = file.Version
 	file.Staged = false
 	file.Upload = object.UploadID{}
 	file.Holders = nil
@@ -163,7 +176,12 @@ func filesOf(view *tables.View, bucket string, steps Files) (files []object.Reco
 
 // link makes r its name's newest record. Its row in the names table is all of it, since its version is not its alone.
 func (s *step) link(r, previous, predecessor object.Record) {
-	r = s.stamp(r, previous)
+	s.settleName(r.Name)
+	s.noteOverwritten(r.Name)
+	s.putLink(s.stamp(r, previous), previous, predecessor)
+}
+
+func (s *step) putLink(r, previous, predecessor object.Record) {
 	s.Put(names, nameKey(r.Name, r.Version), encodeRow(r))
 	s.setEvents(&r, true, true)
 	s.noteChanged(&r)

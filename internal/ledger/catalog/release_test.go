@@ -67,6 +67,11 @@ func (s *site) serves(want map[string]int64) {
 	}
 }
 
+func (s *site) sizeOf(v object.Version) int64 {
+	r, _ := s.Lookup(v)
+	return r.Size
+}
+
 func (s *site) keeps(records int64) {
 	s.t.Helper()
 	if got := s.Summary().Records; got != records {
@@ -180,7 +185,7 @@ func TestStagedBytesGoWithTheirLastReferenceOrAfterADayWithNone(t *testing.T) {
 func TestTheLargestReleaseFitsOneEntry(t *testing.T) {
 	s := &site{Catalog: open(t), t: t}
 	var files, scattered []object.Version
-	for i := range object.MaxReleaseFiles {
+	for i := range object.MaxListedFiles {
 		files = append(files, s.stage(fmt.Sprint("file-", i), 1))
 		scattered = append(scattered, 1<<40+object.Version(i)*60_000)
 	}
@@ -321,7 +326,7 @@ func TestThereIsNoGoingBackToAReleaseThatAnEarlierBuildOnlyRepeated(t *testing.T
 		t.Errorf("a rollback would succeed, and change nothing: %+v", earlier)
 	}
 	s.deploy(s.stage("a", 3))
-	if earlier, err := s.Earlier("app"); err != nil || earlier.Files[0].Size != 2 {
+	if earlier, err := s.Earlier("app"); err != nil || s.sizeOf(earlier.Files[0].Stored) != 2 {
 		t.Errorf("after the next deploy the earlier release is %+v: %v", earlier, err)
 	}
 }

@@ -64,6 +64,7 @@ func (s *step) discard(name object.Name, v object.Version) bool {
 	r, _ := get[object.Record](&s.View, records, numberKey(v))
 	s.Delete(staged, nameKey(name, v))
 	s.Delete(due, dueKey(r.ElapsedMs, r))
+	s.noteDiscarded(name, v)
 	s.unstore(r)
 	return true
 }
@@ -97,6 +98,13 @@ func (s *step) endGrace() {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		}
 	}
+}
+
+// hasGraceEnded reports whether an OpSweep's endGrace would have anything to do, outside a freeze.
+func hasGraceEnded(v *tables.View) bool {
+	s := &mirrorOf(v).summary
+	first := firstRows(v, due, "", "", 1)
+	return s.Format >= Format6 && len(first) > 0 && first[0].key < numberKey(uint64(s.Time.ElapsedMs+1))
 }
 
 // Staged returns a name's latest staged versions, newest first.

@@ -39,6 +39,8 @@ type fate string
 const (
 	erased    fate = "e"
 	lostFound fate = "k"
+	// unreferenced is for rows that hold no reference, as an earlier release's do.
+	unreferenced fate = "u"
 )
 
 // A stagingKey is a bucket and an ID, each with a zero byte after it.
@@ -78,13 +80,14 @@ func (s *step) openStaging(asked *object.Staging) object.Reason {
 	k := keyOfStaging(asked.Name.Bucket(), asked.ID)
 	st, isOpen := stagingAt(&s.View, k)
 	count, _ := get[int](&s.View, stagings, countKey(k.bucket()))
+	sw := switchOf(&s.View, k.bucket())
 	switch {
 	case isOpen && (st.Name != asked.Name || st.Kind != asked.Kind):
 		return object.Conflict
 	case isOpen:
 		s.touch(k, st)
 		return 0
-	case s.Get(stagings, endedPrefix+string(k)) != nil:
+	case s.Get(stagings, endedPrefix+string(k)) != nil || sw != nil && sw.Staging == asked.ID:
 		return object.NotNow
 	case count >= maxStagings:
 		return object.NoRoom
@@ -192,7 +195,7 @@ func (s *step) clearMembers(k stagingKey, f fate, from string, steps int) int {
 	for _, row := range rows {
 		s.Delete(stagings, k.members()+row.key)
 		r, exists := get[object.Record](&s.View, records, numberKey(decode[object.Version](row.value)))
-		if !exists {
+		if !exists || f == unreferenced {
 			continue
 		}
 		if references, _ := get[int](&s.View, staged, nameKey(r.Name, r.Version)); f == lostFound && references == 1 {

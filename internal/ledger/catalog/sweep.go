@@ -126,13 +126,14 @@ func (c *Catalog) NeedsSweep() (needs bool) {
 	isHeld := isFrozen || hasAlarm || c.mirror().summary.awaitsFirstAttestation()
 	c.store.View(func(v *tables.View) {
 		needs = v.Get(sweeps, backfillKey) != nil || !isHeld && firstDue(v, mirrorOf(v).summary.Time.ElapsedMs) != ""
-		needs = needs || !hasAlarm && stagingsNeedSweep(v, isFrozen)
+		needs = needs || !hasAlarm && (stagingsNeedSweep(v, isFrozen) || !isFrozen && hasGraceEnded(v))
 	})
-	return needs || c.mirror().summary.Ungrouped != 0
+	return needs || c.mirror().summary.Ungrouped != 0 || len(c.mirror().summary.Switches) > 0
 }
 
 // sweep carries out an OpSweep, or a tick's share. During a hold no cursor moves.
 func (s *step) sweep() {
+	s.sweepSwitches()
 	s.sweepStagings()
 	if s.Format < Format4 || s.groupIntoCopysets() || s.backfill() || s.erasuresFrozen() || s.awaitsFirstAttestation() {
 		return
@@ -145,7 +146,9 @@ func (s *step) sweep() {
 		}
 		s.Delete(sweeps, key)
 		w := sweep{step: s, bucket: key[len(queueKey(0, 0, "")):], stepsLeft: stepsLeft - 1}
-		w.run()
+		if switchOf(&s.View, w.bucket) == nil { // or else it is queued again once that is settled
+			w.run()
+		}
 		stepsLeft = w.stepsLeft
 	}
 	for i := firstChange; i < len(s.changes); i++ {

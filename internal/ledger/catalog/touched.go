@@ -22,7 +22,15 @@ func (c *Catalog) TrackChanges() { c.tracksChanges.Store(true) }
 
 // KnowsChangesAfter reports whether an excerpt could list the names that have changed since a position.
 func (c *Catalog) KnowsChangesAfter(position object.Version) bool {
-	return c.mirror().touched.covers(position)
+	return c.mirror().knownChanges().covers(position)
+}
+
+// knownChanges is nil while a switch has changed names whose rows it has yet to write.
+func (m *mirror) knownChanges() *touched {
+	if len(m.summary.Switches) > 0 {
+		return nil
+	}
+	return m.touched
 }
 
 // touchedAfter gives the touched for the entries that follow a mirror, or nil if none is kept.

@@ -43,7 +43,7 @@ func (c Command) Subject() string {
 func (c Command) usesToken() bool { return c.Op == OpEnrol && c.Admission.Token != "" }
 
 // isRelease reports whether a command is a deploy or a rollback.
-func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollback }
+func (c Command) isRelease() bool { return c.Op == OpDeploy || c.Op == OpRollback || c.Op == OpRelease }
 
 // Vet gives the entry that is to stand for a request. The catalogue must have every earlier request of its subject.
 func (c *Catalog) Vet(request Command) Command {
@@ -112,7 +112,7 @@ func vetoOf(v *tables.View, bucket object.Bucket, c Command) object.Reason {
 	if c.Premise.Release != 0 && c.Premise.Release != bucket.Release {
 		return object.NotNow
 	}
-	if outgrowsQuota(v, bucket, was, c) {
+	if outgrowsQuota(v, bucket, c) {
 		return object.NoRoom
 	}
 	return 0
@@ -120,19 +120,12 @@ func vetoOf(v *tables.View, bucket object.Bucket, c Command) object.Reason {
 
 // outgrowsQuota reports whether a release would leave its bucket more links than its quota has room for records.
 // A link has no bytes, but every box keeps it. They are counted apart, so that a bucket which is full can still be rolled back.
-func outgrowsQuota(v *tables.View, bucket object.Bucket, was history, c Command) bool {
+func outgrowsQuota(v *tables.View, bucket object.Bucket, c Command) bool {
 	quota := bucket.Quota(c.DefaultQuota)
 	if quota == 0 {
 		return false
 	}
-	plan := planRelease(v, bucket, was, c)
-	var added int64
-	for _, file := range plan.files {
-		newest, _ := before(v, file.Name, anyVersion)
-		if plan.links(file, newest) {
-			added++
-		}
-	}
+	added := linksOf(v, &bucket, &c)
 	u, _ := get[Usage](v, usages, c.Key)
 	return added > 0 && u.Links+added > quota/leastBytes
 }

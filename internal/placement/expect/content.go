@@ -3,7 +3,6 @@ package expect
 import (
 	"context"
 	"iter"
-	"slices"
 
 	"harborline.example/tidewater/internal/object"
 )
@@ -17,26 +16,25 @@ type Catalog interface {
 	Before(object.Name, object.Version) (object.Record, bool)
 	Scan(after object.Version, limit int) []object.Record
 	Bucket(name string) object.Bucket
-	FilesOf(bucket string) []object.Version
+	IsInRelease(name object.Name, stored object.Version) bool
 }
 
 // A release is a bucket's present one.
 type release struct {
 	settings object.Bucket
-	files    []object.Version
+	catalog  Catalog
 }
 
 // releaseOver gives the release of a prefix's bucket. Its settings are read first, so a deploy meanwhile makes none of its own files seem dropped.
 func releaseOver(c Catalog, prefix string) release {
 	bucket := object.Name(prefix).Bucket()
 	settings := c.Bucket(bucket)
-	return release{settings: settings, files: c.FilesOf(bucket)}
+	return release{settings: settings, catalog: c}
 }
 
 // hasDropped reports whether a record is of an earlier release only. Such a name stays for a day, for pages that are still open.
 func (r release) hasDropped(rec object.Record) bool {
-	_, isInRelease := slices.BinarySearch(r.files, rec.Stored)
-	return rec.Stored != 0 && rec.Version < r.settings.Release && !isInRelease && !r.settings.Powers.IsWritable(rec.Name.Key())
+	return rec.Stored != 0 && rec.Version < r.settings.Release && !r.settings.Powers.IsWritable(rec.Name.Key()) && !r.catalog.IsInRelease(rec.Name, rec.Stored)
 }
 
 // newestUnder yields the newest record of each name under a prefix, until ctx ends.

@@ -35,7 +35,7 @@ func (c scene) resolve(path string) site.Target {
 		Number:          presentRelease,
 		Rules:           rules.Stored(object.RuleFiles{Redirects: c.redirects}),
 		HasNotFoundPage: slices.Contains(strings.Fields(c.files), "404.html"),
-		Files:           func() []object.Version { return kept },
+		Has:             func(_ object.Name, stored object.Version) bool { return slices.Contains(kept, stored) },
 	}
 	s := site.Site{Bucket: "app", Index: "index.html", Fallback: c.fallback, Release: &release}
 	return s.Resolve(path[1:], func() bool { return !c.isScript }, func(name object.Name) site.File {

@@ -3,7 +3,6 @@
 package site
 
 import (
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/frontend/web/rules"
@@ -29,8 +28,8 @@ type Release struct {
 	// Rules are nil if it has none.
 	Rules           *rules.Rules
 	HasNotFoundPage bool
-	// Files gives the staged versions that it consists of, in order. Few reads need them.
-	Files func() []object.Version
+	// Has reports whether a staged version is its file for a name. Few reads need that.
+	Has func(name object.Name, stored object.Version) bool
 }
 
 // A File is what the catalogue has of a name.
@@ -88,6 +87,5 @@ func (s *Site) isDropped(f File) bool {
 	if f.Stored == 0 || s.Release == nil || f.Version >= s.Release.Number {
 		return false
 	}
-	_, isKept := slices.BinarySearch(s.Release.Files(), f.Stored)
-	return !isKept
+	return !s.Release.Has(f.Name, f.Stored)
 }
