@@ -128,6 +128,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [s3-reads](s3-reads.md): confirmed reads, the ledger's dates, and 8 s in place of a guard
 - [site-paths](site-paths.md): a pure resolver, one number for a site, and clean URLs
 - [origin-queries](origin-queries.md), [gone-origins](gone-origins.md), [access-rules](access-rules.md): each answer kept apart, and which outlast the origin; rules that would leak fail the deploy
+- [large releases](large-releases.md): a million files, switched in one small entry
 - [releases](releases.md): a folder in one step, and back
 - [compression](compression.md): once, on the way in
 - [private-buckets](private-buckets.md): signed links that any box can check and none can forge

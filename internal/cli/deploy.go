@@ -11,23 +11,18 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/object"
 )
 
 const (
-	// uploadBytes are on their way at once, at most.
-	uploadBytes = 32 << 20
 	// maxOffers is how often a release is offered. A box that is a moment behind may ask for a file twice.
 	maxOffers = 4
 )
@@ -119,7 +114,7 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = mostUploads
-	transport.MaxIdleConns = mostUploads
+	transport.MaxIdleConns = (1 + maxHelpers) * mostUploads
 	// With a connection each, uploads can wait their turn at a busy box, where HTTP/2's would be refused.
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
@@ -215,73 +210,6 @@ func (d *deployment) offer(ctx context.Context, kind string, manifest []byte) (a
 
 func (d *deployment) doubtful(kind string, err error) error {
 	return fmt.Errorf("%w\nThe %s may have happened all the same, whole. The bucket's release is shown by: tidewater bucket %s", err, kind, d.bucket)
-}
-
-// upload stages some keys' files. The files are in the order of their keys.
-func (d *deployment) upload(ctx context.Context, files []object.File, keys []string) error {
-	wanted := make([]*object.File, len(keys))
-	total := int64(0)
-	for i, key := range keys {
-		at, isListed := slices.BinarySearchFunc(files, key, func(f object.File, key string) int { return strings.Compare(f.Key, key) })
-		if !isListed {
-			return fmt.Errorf("the box asked for %q, which the folder lacks; check --url", key)
-		}
-		wanted[i] = &files[at]
-		total += files[at].Bytes
-	}
-	fmt.Fprintf(d.errOut, "uploading %d of %d files (%s)\n", len(keys), len(files), size(total))
-	bar := d.newProgress("uploading: ")
-	room := semaphore.NewWeighted(uploadBytes)
-	places := newWindow()
-	before := d.result.UploadedBytes
-	defer bar.end()
-	uploads, uploading := errgroup.WithContext(ctx)
-	for _, file := range wanted {
-		key := file.Key
-		weight := min(file.Bytes, uploadBytes)
-		if !places.enter(uploading) || room.Acquire(uploading, weight) != nil {
-			break
-		}
-		uploads.Go(func() error {
-			defer room.Release(weight)
-			// Another's failure doesn't call this one off, or discard would not know its version.
-			began := time.Now()
-			v, err := d.stage(ctx, *file)
-			places.leave(time.Since(began))
-			if err != nil {
-				return fmt.Errorf("uploading %s: %w", key, err)
-			}
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			if d.uploadID == "" {
-				d.staged[v] = key
-			}
-			d.result.Uploaded++
-			d.result.UploadedBytes += file.Bytes
-			bar.update(d.result.UploadedBytes-before, total)
-			return nil
-		})
-	}
-	return errors.Join(uploads.Wait(), ctx.Err())
-}
-
-func (d *deployment) stage(ctx context.Context, file object.File) (object.Version, error) {
-	in, err := d.folder.Open(d.listed.entries[file.Key].path)
-	if err != nil {
-		return 0, err
-	}
-	defer in.Close()
-	header := http.Header{}
-	if file.CacheControl != "" {
-		header.Set("Cache-Control", file.CacheControl)
-	}
-	var answer struct{ Version object.Version }
-	at := url.URL{Path: "/-/stage/" + d.bucket + "/" + file.Key}
-	if d.uploadID != "" {
-		at.RawQuery = "upload=" + string(d.uploadID)
-	}
-	err = d.send(ctx, http.MethodPut, at, header, io.NewSectionReader(in, 0, file.Bytes), &answer, http.StatusCreated)
-	return answer.Version, err
 }
 
 // discard gives back the room that a hopeless deploy took. What it misses, the network frees in a day.

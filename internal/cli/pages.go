@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"harborline.example/tidewater/internal/client"
 	"harborline.example/tidewater/internal/object"
@@ -27,8 +28,10 @@ import (
 const (
 	uploadsPath = "/-/uploads/"
 	// pageFiles make about 130 KB of manifest, which is what one changed file costs.
-	pageFiles   = 1000
-	pagesAtOnce = 8
+	pageFiles = 1000
+	// pagesAtOnce hide the round trips of a box's checks. Of those, listsAtOnce may be sending their files.
+	pagesAtOnce = 24
+	listsAtOnce = 8
 	// vouchedFor is how long a page is not offered again, once a box has found all its files saved.
 	vouchedFor = 20 * time.Second
 	// maxRaces is how often a release may lose to another change of its bucket, each time with a pause of up to racePause.
@@ -174,6 +177,7 @@ func (d *deployment) offerPages(ctx context.Context, pages []page) (missing []st
 	defer bar.end()
 	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(pagesAtOnce)
+	lists := semaphore.NewWeighted(listsAtOnce)
 	began := time.Now()
 	var mu sync.Mutex
 	done := 0
@@ -182,7 +186,7 @@ func (d *deployment) offerPages(ctx context.Context, pages []page) (missing []st
 		offers.Go(func() (err error) {
 			var lacks []string
 			if began.Sub(p.savedAt) > vouchedFor {
-				lacks, err = d.offerPage(ctx, p)
+				lacks, err = d.offerPage(ctx, p, lists)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -198,7 +202,7 @@ func (d *deployment) offerPages(ctx context.Context, pages []page) (missing []st
 }
 
 // offerPage sends a page's root, and its files only if the upload has others.
-func (d *deployment) offerPage(ctx context.Context, p *page) (missing []string, err error) {
+func (d *deployment) offerPage(ctx context.Context, p *page, lists *semaphore.Weighted) (missing []string, err error) {
 	type offer struct {
 		object.KeyRange
 		Root  string        `json:"root,omitempty"`
@@ -208,6 +212,10 @@ func (d *deployment) offerPage(ctx context.Context, p *page) (missing []string, 
 	at := d.uploadPath(d.uploadID)
 	err = d.post(ctx, at, offer{KeyRange: p.keys, Root: manifestRoot(p.files)}, &answer)
 	if err == nil && answer.Differs {
+		if err := lists.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer lists.Release(1)
 		err = d.post(ctx, at, offer{KeyRange: p.keys, Files: p.files}, &answer)
 	}
 	if err == nil && len(answer.Missing) == 0 {

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A deploy has between leastUploads and mostUploads files on their way at once. Each takes
-	// several round trips and syncs, so it needs about a thousand to save 3,000 a second.
+	// A deploy has between leastUploads and mostUploads files on their way to a box at once. Each takes
+	// several round trips and syncs, so it needs hundreds to keep that box's cores busy.
 	leastUploads = 32
-	mostUploads  = 1024
+	mostUploads  = 512
 	// An upload that takes under promptUpload makes room for another, and one that takes over slowUpload for one fewer.
 	promptUpload = time.Second
 	slowUpload   = 2 * time.Second

@@ -3,6 +3,7 @@ package gate
 import (
 	"bufio"
 	"crypto/md5"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -155,6 +156,16 @@ func (b *bucket) release(content string) request {
 		files = append(files, object.File{Key: key, Bytes: int64(len(content)), Root: hex.EncodeToString(root[:])})
 	}
 	return web("POST /-/deploy/{bucket}", string(must(json.Marshal(map[string]any{"files": files}))))
+}
+
+// releaseByUpload is release as the deploy command makes one.
+func (b *bucket) releaseByUpload() request {
+	hash := object.ChunkHashes(nil).Add([]byte("old")).Root()
+	file := object.File{Key: "k", Bytes: 3, Root: hex.EncodeToString(hash[:])}
+	root := sha256.Sum256(file.AppendLine(nil))
+	id := find(`"id": ?"(\w+)"`, b.must(web("POST /-/uploads/{bucket}", fmt.Sprintf(`{"root": "%x", "count": 1}`, root))))
+	b.must(web("PUT /-/stage/{bucket}/k?upload="+id, "old"))
+	return web("POST /-/deploy/{bucket}", fmt.Sprintf(`{"upload": %q, "root": "%x"}`, id, root))
 }
 
 func (b *bucket) uploadInParts() request {

@@ -60,9 +60,11 @@ func allKinds(certificate func() string) map[string]kind {
 			b.must(b.release("1"))
 			return web("PUT /{bucket}/same", "old")
 		}},
-		"web DELETE, of a version": {prepare: func(b *bucket) request { return web("DELETE /{bucket}/k?version="+b.newVersion(), "") }},
-		"web -/stage":              {prepare: always(web("PUT /-/stage/{bucket}/k", "old"))},
-		"web -/deploy":             {prepare: func(b *bucket) request { return b.release("1") }, later: rewrite},
+		"web DELETE, of a version":   {prepare: func(b *bucket) request { return web("DELETE /{bucket}/k?version="+b.newVersion(), "") }},
+		"web -/stage":                {prepare: always(web("PUT /-/stage/{bucket}/k", "old"))},
+		"web -/deploy":               {prepare: func(b *bucket) request { return b.release("1") }, later: rewrite},
+		"web -/deploy, of an upload": {prepare: (*bucket).releaseByUpload, later: rewrite},
+		"web -/uploads":              {prepare: always(web("POST /-/uploads/{bucket}", `{"root": "00", "count": 1}`))},
 		"web -/rollback": {later: rewrite, prepare: func(b *bucket) request {
 			b.must(b.release("1"))
 			b.must(b.release("2"))
