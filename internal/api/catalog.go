@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -55,7 +56,7 @@ type Catalog interface {
 }
 
 // ErrUndated refuses a request that is good but for its date, while the box can't tell whether that has passed.
-var ErrUndated = object.Refuse(object.NotNow, "this box is unsure of the date, and the request may be out of date; try again, or try another box")
+var ErrUndated = access.ErrUndated
 
 // AwaitSettings is a door's first step, before it looks at a token or a bucket's settings. After a start or a pause it waits briefly
 // for news. It refuses if the box has lost settings that it once knew, as with an old or empty disk.

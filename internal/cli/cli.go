@@ -15,7 +15,7 @@ import (
 func Commands(devDir string) []*cobra.Command {
 	var commands []*cobra.Command
 	builders := []func(*invocation) *cobra.Command{
-		put, get, watch, ls, rm, where, status, top, logs, token, bucket, secret,
+		put, get, watch, ls, rm, where, status, top, logs, showAudit, token, bucket, secret,
 		deploy, rollback, uploads, purge, sign, retain, site, expectContent, drain, fsck, allow, revoke, certificate, confirmRecovery, vouch, takeBackup, dismissFork, upgrade,
 	}
 	for _, build := range builders {

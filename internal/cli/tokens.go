@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,14 +34,24 @@ func createToken(in *invocation) *cobra.Command {
 	cmd.Flags().StringSliceVar(&grant.Buckets, "bucket", nil, "the buckets that a publisher or a signer may use (default: all)")
 	cmd.Flags().StringVar((*string)(&grant.Box), "maintains", "", "a box that an observer may also drain and check")
 	cmd.Flags().StringVar(&grant.Label, "label", "", "whom or what it is for")
+	var lifetime span
+	cmd.Flags().Var(&lifetime, "valid-for", "how long it lasts, with its S3 keys and its links, such as 12h or 90d (default: until it is revoked)")
 	AllowEmpty(cmd, "label")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		order := admin.TokenOrder{Grant: grant}
+		if lifetime != 0 {
+			order.ValidForMs = new(time.Duration(lifetime).Milliseconds())
+		}
 		var keys access.Keys
-		if err := in.admin(cmd.Context(), http.MethodPost, "/v1/tokens", grant, &keys); err != nil {
+		if err := in.admin(cmd.Context(), http.MethodPost, "/v1/tokens", order, &keys); err != nil {
 			return err
 		}
-		return in.say(keys, "# Keep these now: they are not shown again.\nTIDEWATER_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\nAWS_REGION=%s",
-			keys.Token, keys.AccessKey, keys.SecretKey, keys.Region)
+		var until string
+		if !keys.Expires.IsZero() {
+			until = " They expire at " + keys.Expires.Format(time.RFC3339) + "."
+		}
+		return in.say(keys, "# Keep these now: they are not shown again.%s\nTIDEWATER_TOKEN=%s\nAWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\nAWS_REGION=%s",
+			until, keys.Token, keys.AccessKey, keys.SecretKey, keys.Region)
 	}
 	return cmd
 }
@@ -56,12 +67,16 @@ func listTokens(in *invocation) *cobra.Command {
 				return err
 			}
 			return in.show(grants, func(w io.Writer) {
-				fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL")
+				fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL\tEXPIRES")
 				for _, g := range grants {
 					if g.Revoked {
 						g.Role = "revoked"
 					}
-					fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", g.ID, g.Role, cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all"), printable(g.Label))
+					expires := "never"
+					if g.ExpiresUnixMs != 0 {
+						expires = g.Expires().UTC().Format(time.RFC3339)
+					}
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", g.ID, g.Role, cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all"), printable(g.Label), expires)
 				}
 			})
 		},

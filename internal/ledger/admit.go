@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/object"
@@ -20,8 +21,6 @@ const (
 	// An ordinary box may have an entry every ordinaryGap, and save up ordinaryBurst. An honest one needs one for a start and two for a drain.
 	ordinaryGap   = time.Second
 	ordinaryBurst = 16 * time.Second
-	// maxTokenIDBytes is more than any token's ID has.
-	maxTokenIDBytes = 32
 )
 
 // admit gives the command that the leader is to propose for a box's request, which has passed check.
@@ -31,7 +30,7 @@ func (d *desk) admit(c catalog.Command, from roster.Member) (catalog.Command, er
 		return c, object.Refuse(object.NotNow, "a request of %s may last %d ticks at most", from.Box, ticksAhead)
 	}
 	// A voter's seat is taken away before the entry that sends it away, so that entry's own test would be too late.
-	if (c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke) && from.Trusted && d.catalog.HasRevokedToken(c) {
+	if (c.Op == catalog.OpRemove || c.Op == catalog.OpRevoke) && from.Trusted && d.catalog.HasEndedToken(d.dated(c)) {
 		return c.Vetoed(object.Unauthenticated), nil
 	}
 	if from.Trusted {
@@ -46,10 +45,18 @@ func (d *desk) admit(c catalog.Command, from roster.Member) (catalog.Command, er
 	if admitted.TakesFence(d.view.Format()) {
 		admitted.Fence = c.Fence
 	}
-	if len(c.Tokens) == 1 && len(c.Tokens[0]) <= maxTokenIDBytes {
+	if len(c.Tokens) == 1 && d.mayHaveSeen(from.Box, c.Tokens[0]) {
 		admitted.Tokens = c.Tokens
 	}
 	return admitted, nil
+}
+
+// mayHaveSeen reports whether an ordinary box could have been given an order with a token.
+// A thief must not have its own requests audited as somebody else's.
+func (d *desk) mayHaveSeen(box roster.Box, id string) bool {
+	setting, _ := d.view.Setting(object.TokenPrefix + id)
+	grant := access.GrantIn(setting)
+	return grant.Role == access.Observer && grant.Box == box
 }
 
 // ticksAheadFor is how long a box's requests may last.

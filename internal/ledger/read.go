@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -112,3 +113,6 @@ func (view *View) Setting(key string) ([]byte, bool) { return view.catalog.Setti
 
 // Settings returns the settings whose keys begin with prefix, by their whole keys.
 func (view *View) Settings(prefix string) map[string][]byte { return view.catalog.Settings(prefix) }
+
+// Orders lists the audit trail from a date on, oldest first.
+func (view *View) Orders(sinceUnixMs int64) []catalog.Order { return view.catalog.Orders(sinceUnixMs) }

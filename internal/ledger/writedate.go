@@ -18,15 +18,22 @@ func (d *desk) noteWrite(c Change) {
 	}
 }
 
-// dated gives a write the leader's date. Its publisher's may be wrong, and is from before any wait for its turn.
+// dated gives a write, or any request that rests on a token, the leader's date.
+// Its proposer's may be wrong, and is from before any pause, or wait for its turn.
 func (d *desk) dated(c catalog.Command) catalog.Command {
-	if c.Record.PublishedUnixMs == 0 {
-		return c
+	switch {
+	case c.Record.PublishedUnixMs != 0:
+		c.Record.PublishedUnixMs = d.leadersDate().UnixMilli()
+	case len(c.Tokens) > 0 && d.view.Format() >= catalog.Format6:
+		c.UnixMs = d.leadersDate().UnixMilli()
 	}
+	return c
+}
+
+func (d *desk) leadersDate() time.Time {
 	date, hasRead := d.voter.Date()
 	if !hasRead {
 		date = time.UnixMilli(max(d.calendar.Now().UnixMilli(), d.earliestNow().UnixMilli()))
 	}
-	c.Record.PublishedUnixMs = date.UnixMilli()
-	return c
+	return date
 }

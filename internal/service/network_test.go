@@ -230,6 +230,12 @@ func (v view) SetIf(ctx context.Context, key string, value []byte, _ string, _ [
 	return v.Set(ctx, key, value)
 }
 
+func (view) Date() (time.Time, bool) { return time.Now(), true }
+
+func (view) Now() time.Time { return time.Now() }
+
+func (view) Latest() time.Time { return time.Now() }
+
 func (view) IsRevokedAhead(context.Context, string) bool { return false }
 
 func (v view) Setting(key string) ([]byte, bool) {

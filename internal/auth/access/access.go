@@ -38,6 +38,8 @@ type Grant struct {
 	// Box lets an Observer also drain and check that one box.
 	Box     roster.Box `cbor:"5,keyasint,omitempty" json:"box,omitempty"`
 	Revoked bool       `cbor:"6,keyasint,omitempty" json:"revoked,omitempty"`
+	// ExpiresUnixMs is zero for a token that lasts until it is revoked.
+	ExpiresUnixMs int64 `cbor:"7,keyasint,omitempty" json:"expires_unix_ms,omitempty"`
 }
 
 // The limits keep a grant small, since every box stores it.

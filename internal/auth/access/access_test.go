@@ -3,9 +3,11 @@ package access_test
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/object"
 )
 
 const secret = "the trusted boxes' secret"
@@ -91,4 +93,31 @@ func TestWhatEachRoleMayDo(t *testing.T) {
 			t.Errorf("%+v may %v, want %v", g, got, c.want)
 		}
 	}
+}
+
+func TestATokenIsRefusedOnceItHasOrMayHaveExpired(t *testing.T) {
+	box := apitest.New()
+	k := access.New(box, []byte(secret))
+	keys, err := k.CreateFor(t.Context(), access.Grant{Role: access.Admin}, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if k.Revoke(t.Context(), access.Root([]byte(secret)).AccessKey) == nil {
+		t.Error("the last admin token that never expires was revoked")
+	}
+	judged := func(want object.Reason) {
+		t.Helper()
+		_, byBearer := k.Bearer("Bearer " + keys.Token)
+		_, _, byS3 := k.SecretKey(keys.AccessKey)
+		for _, err := range []error{byBearer, byS3, k.Recheck(access.Grant{ID: keys.AccessKey})} {
+			if (err == nil) != (want == 0) || err != nil && object.AsRefusal(err).Reason != want {
+				t.Errorf("got %v, and not reason %d", err, want)
+			}
+		}
+	}
+	judged(0)
+	box.Lag = 2 * time.Hour
+	judged(object.NotNow)
+	box.Pass(time.Hour)
+	judged(object.Unauthenticated)
 }

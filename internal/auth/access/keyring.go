@@ -18,6 +18,7 @@ const settingPrefix = object.TokenPrefix
 
 // Settings is the part of the ledger that holds the grants.
 type Settings interface {
+	Clock
 	Set(ctx context.Context, key string, value []byte) error
 	// SetIf refuses with ConditionFailed unless another setting still has a value, or is still absent if that is nil.
 	SetIf(ctx context.Context, key string, value []byte, other string, otherValue []byte) error
@@ -76,19 +77,21 @@ func (k *Keyring) Bearer(authorization string) (Grant, error) {
 		return Grant{}, errOrdinary()
 	case !known || subtle.ConstantTimeCompare(hash[:], e.Hash[:]) != 1:
 		return Grant{}, object.Refuse(object.Unauthenticated, "the token is not one of this network's")
-	case e.Grant.Revoked:
-		return Grant{}, object.Refuse(object.Unauthenticated, "token %s was revoked", e.Grant.ID)
+	}
+	if err := k.checkLive(e.Grant); err != nil {
+		return Grant{}, err
 	}
 	return e.Grant, nil
 }
 
-// Recheck refuses a grant that has been revoked since it was shown. A client chooses how long
+// Recheck refuses a grant that has been revoked, or has expired, since it was shown. A client chooses how long
 // its request takes, so call this after the last wait and before the request has its effect.
 func (k *Keyring) Recheck(g Grant) error {
-	if e, known := k.lookup(g.ID); !known || e.Grant.Revoked {
+	e, known := k.lookup(g.ID)
+	if !known {
 		return object.Refuse(object.Unauthenticated, "token %s was revoked", g.ID)
 	}
-	return nil
+	return k.checkLive(e.Grant)
 }
 
 // MightPublish reports whether a key, if its signature is genuine, may publish to a bucket. It grants nothing, so an ordinary box can ask.
@@ -123,10 +126,7 @@ func (k *Keyring) Revoked(id string) bool {
 }
 
 // IsRevocation reports whether a token's setting, which may be nil, says that it was revoked.
-func IsRevocation(setting []byte) bool {
-	var e entry
-	return setting != nil && cbor.Unmarshal(setting, &e) == nil && e.Grant.Revoked
-}
+func IsRevocation(setting []byte) bool { return GrantIn(setting).Revoked }
 
 // SecretKey finds the S3 secret for an access key. The grant holds only once a signature has been checked against it.
 func (k *Keyring) SecretKey(accessKey string) (string, Grant, error) {
@@ -136,6 +136,9 @@ func (k *Keyring) SecretKey(accessKey string) (string, Grant, error) {
 	e, known := k.lookup(accessKey)
 	if !known || e.Grant.Revoked {
 		return "", Grant{}, object.Refuse(object.Unauthenticated, "the access key is not one of this network's, or was revoked")
+	}
+	if err := k.checkLive(e.Grant); err != nil {
+		return "", Grant{}, err
 	}
 	return derive(k.secret, accessKey).SecretKey, e.Grant, nil
 }
@@ -164,7 +167,7 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 		return k.revokeUnknown(ctx, id)
 	}
 	e.Grant.Revoked = true
-	if e.Grant.Role != Admin {
+	if e.Grant.Role != Admin || e.Grant.ExpiresUnixMs != 0 {
 		return k.save(ctx, e)
 	}
 	value, err := cbor.Marshal(e)
@@ -174,7 +177,7 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 	// Another admin must outlast this one, and may be being revoked at another box. So the ledger tests that it is unchanged.
 	for _, other := range k.Grants() {
 		otherValue, _ := k.settings.Setting(settingPrefix + other.ID) // before Recheck, which then speaks for it
-		if other.Role != Admin || other.ID == id || k.Recheck(other) != nil {
+		if other.Role != Admin || other.ID == id || other.ExpiresUnixMs != 0 || k.Recheck(other) != nil {
 			continue
 		}
 		err := k.settings.SetIf(ctx, settingPrefix+id, value, settingPrefix+other.ID, otherValue)
@@ -182,7 +185,7 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 			return err
 		}
 	}
-	return object.Refuse(object.Forbidden, "%s is the last admin token; first make another with: tidewater token create --role admin", id)
+	return object.Refuse(object.Forbidden, "%s is the last admin token that never expires; first make another with: tidewater token create --role admin", id)
 }
 
 // revokeUnknown ends the links of a token whose making a recovery or a restore gave up: they are good until its ID is known to be revoked.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 )
 
 const (
@@ -26,10 +27,11 @@ var idForm = regexp.MustCompile(fmt.Sprintf(`^TW[A-Z2-7]{%d}$`, idRandomChars))
 
 // Keys are the two forms of one credential: a bearer token, and an S3 key pair.
 type Keys struct {
-	Token     string `json:"token"`
-	AccessKey string `json:"access_key"`
-	SecretKey string `json:"secret_key"`
-	Region    string `json:"region"`
+	Token     string    `json:"token"`
+	AccessKey string    `json:"access_key"`
+	SecretKey string    `json:"secret_key"`
+	Region    string    `json:"region"`
+	Expires   time.Time `json:"expires,omitzero"`
 }
 
 // Root derives the first admin token from the secret that trusted boxes share.

@@ -29,14 +29,6 @@ type Authority interface {
 	Verify(message, signature []byte) bool
 }
 
-// A Clock is the ledger's agreed time.
-type Clock interface {
-	// Now is the best guess, and Latest the latest that it may be.
-	Now() time.Time
-	Latest() time.Time
-	Date() (date time.Time, current bool)
-}
-
 // Config is what a Gate is made of.
 type Config struct {
 	// IsPrivate must be at least as new as any record that the box has shown.
@@ -50,7 +42,7 @@ type Config struct {
 	// Shown, if set, is what any excerpts from beyond a position have said of a bucket.
 	Shown     func(bucket string, beyond object.Version) object.Shown
 	Authority Authority
-	Clock     Clock
+	Clock     access.Clock
 	Keyring   *access.Keyring
 	// HTTPS is set if the box is read that way, so that browsers send a link's cookie no other.
 	HTTPS bool
@@ -98,7 +90,7 @@ func (g *Gate) isRevoked(id string) bool {
 // IsPrivate reports whether a name is: by its bucket, or by a writable prefix. "BUCKET/" stands for a whole bucket.
 func (g *Gate) IsPrivate(name object.Name) bool { return g != nil && g.cfg.IsPrivate(name) }
 
-// Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket.
+// Sign makes the query string of a link, on behalf of a publisher or a signer of its bucket. It ends no later than their token.
 func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (query string, expires time.Time, err error) {
 	prefix, err = checkPrefix(prefix)
 	if err != nil {
@@ -114,6 +106,9 @@ func (g *Gate) Sign(by access.Grant, prefix string, lifetime time.Duration) (que
 		return "", expires, object.Refuse(object.NotNow, "this box has not heard the date from the voters since its machine booted; try again, or try another box")
 	}
 	l := link{prefix: prefix, expires: g.cfg.Clock.Now().Add(lifetime), signer: by.ID}
+	if by.ExpiresUnixMs != 0 && l.expires.After(by.Expires()) {
+		l.expires = by.Expires()
+	}
 	text, err := l.sign(g.cfg.Authority)
 	return Parameter + "=" + text, l.expires, err
 }

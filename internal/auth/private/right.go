@@ -12,7 +12,7 @@ import (
 type Right struct {
 	// Token is the ID of the request's own, or of its link's signer.
 	Token string `cbor:"1,keyasint"`
-	// ExpiresUnixMs is a link's.
+	// ExpiresUnixMs is the link's, or the token's if that has one.
 	ExpiresUnixMs int64 `cbor:"2,keyasint,omitempty"`
 }
 
@@ -26,7 +26,7 @@ func (g *Gate) RightOf(name object.Name, p api.Proof) Right {
 		return Right{Token: l.signer, ExpiresUnixMs: l.expires.UnixMilli()}
 	}
 	grant, _ := g.cfg.Keyring.Bearer(p.Authorization)
-	return Right{Token: grant.ID}
+	return Right{Token: grant.ID, ExpiresUnixMs: grant.ExpiresUnixMs}
 }
 
 // CheckToken refuses a right whose token has been revoked, or none at all if the name has become private.
@@ -41,7 +41,7 @@ func (g *Gate) CheckToken(name object.Name, r Right) error {
 	return nil
 }
 
-// CheckExpiry refuses the right of a link that has expired.
+// CheckExpiry refuses the right of a link or a token that has expired.
 func (g *Gate) CheckExpiry(r Right) error {
 	if r.ExpiresUnixMs == 0 {
 		return nil

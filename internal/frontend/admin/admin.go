@@ -134,6 +134,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("GET /v1/certificate/acme", fe.recall(observe, fe.certificateOrder))
 	fe.mux.Handle("PUT /v1/certificate/acme", fe.order(fe.orderCertificate))
 	fe.mux.Handle("DELETE /v1/certificate", fe.order(fe.removeCertificate))
+	fe.mux.Handle("GET /v1/audit", fe.recall(administer, fe.audit))
 	fe.mux.Handle("GET /v1/tokens", fe.recall(administer, fe.tokens))
 	fe.mux.Handle("POST /v1/tokens", fe.order(fe.createToken))
 	fe.mux.Handle("DELETE /v1/tokens/{id}", fe.finalOrder(fe.revokeToken))

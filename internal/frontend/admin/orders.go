@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/audit"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/identity"
@@ -26,12 +28,44 @@ const (
 
 func (fe *Frontend) tokens(*http.Request) (any, error) { return fe.cfg.Keyring.Grants(), nil }
 
+// A TokenOrder makes a token. With no ValidForMs, that lasts until it is revoked.
+type TokenOrder struct {
+	access.Grant
+	ValidForMs *int64 `json:"valid_for_ms,omitempty"`
+}
+
 func (fe *Frontend) createToken(r *http.Request) (any, error) {
-	var grant access.Grant
-	if err := decode(r, &grant); err != nil {
+	var order TokenOrder
+	if err := decode(r, &order); err != nil {
 		return nil, err
 	}
-	return fe.cfg.Keyring.Create(r.Context(), grant)
+	switch {
+	case order.ExpiresUnixMs != 0:
+		return nil, object.Refuse(object.Malformed, "expiry goes by the ledger's time, so give valid_for_ms, and no date")
+	case order.ValidForMs == nil:
+		return fe.cfg.Keyring.Create(r.Context(), order.Grant)
+	case *order.ValidForMs <= 0 || *order.ValidForMs > math.MaxInt64/int64(time.Millisecond):
+		return nil, object.Refuse(object.Malformed, "a token can't last for %d ms; leave valid_for_ms out for one that never expires", *order.ValidForMs)
+	case fe.cfg.Ledger.Status().Upgrading:
+		return nil, object.Refuse(object.ConditionFailed, "no token can expire until the upgrade is over, since the earlier release would take it for ever; see: tidewater status")
+	}
+	return fe.cfg.Keyring.CreateFor(r.Context(), order.Grant, time.Duration(*order.ValidForMs)*time.Millisecond)
+}
+
+func (fe *Frontend) audit(r *http.Request) (any, error) {
+	span, err := sinceIn(r)
+	if err != nil {
+		return nil, err
+	}
+	if fe.cfg.Ledger.Status().Upgrading {
+		return nil, object.Refuse(object.ConditionFailed, "the audit trail begins when the upgrade is over; see: tidewater status")
+	}
+	_ = fe.cfg.Ledger.CatchUp(r.Context()) // for an order that another box has just acknowledged; out of touch, the answer is marked
+	var sinceUnixMs int64
+	if span > 0 {
+		sinceUnixMs = fe.cfg.Ledger.Now().Add(-span).UnixMilli()
+	}
+	return audit.Describe(fe.cfg.Ledger.Orders(sinceUnixMs), fe.cfg.Keyring.Grants()), nil
 }
 
 func (fe *Frontend) revokeToken(r *http.Request) (any, error) {

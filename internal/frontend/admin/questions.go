@@ -9,6 +9,7 @@ import (
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/overview"
@@ -35,6 +36,7 @@ type Ledger interface {
 	Roster() *roster.Roster
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
+	Orders(sinceUnixMs int64) []catalog.Order
 	FinishUpgrade(context.Context) error
 	Vouch() error
 	Recovered() bool

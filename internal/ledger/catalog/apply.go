@@ -112,6 +112,8 @@ func (s *step) applyOnce(c Command) {
 	}
 	if result.Refused != 0 {
 		s.writeOffRefused(&c)
+	} else {
+		s.audit(&c)
 	}
 	result.Position = s.Mark.Position
 	s.Put(results, key, encodeRow(result))

@@ -32,6 +32,7 @@ const (
 	withheld     tables.Table = 'w' // as names → present, for a publisher's deletion of an origin's object
 	historySpans tables.Table = 't' // its last position → History span, for each but the present one
 	joinTokens   tables.Table = 'j' // a join token's ID → tokenUse
+	audits       tables.Table = 'A' // a trail → its count; a trail, a number → Order
 	adoptions    tables.Table = 'a' // upload → the version that it became in object.LostFound
 	verdicts     tables.Table = 'v' // as results, for expired requests that an election may have interrupted
 

@@ -106,6 +106,8 @@ type Command struct {
 	Basis object.Basis `cbor:"15,keyasint,omitzero"`
 	// Tokens are the IDs of those that the request rests on. See refusalAtGate.
 	Tokens []string `cbor:"14,keyasint,omitempty"`
+	// UnixMs is the leader's date, from Format6, for a request that has Tokens and no Record to carry that.
+	UnixMs int64 `cbor:"70,keyasint,omitempty"`
 	// Routes are the host names that it came by, from Format6. The gate tests those too.
 	Routes []object.Route `cbor:"16,keyasint,omitempty"`
 	// Uploads are those that an OpWriteOff names.

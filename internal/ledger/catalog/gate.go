@@ -8,7 +8,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// Every request passes one gate as it is applied. Its Tokens must not have been revoked, its Routes
+// Every request passes one gate as it is applied. Its Tokens must not have ended, its Routes
 // must hold, and what it would replace must be no newer than its Fence. A kind of request that has
 // no row in gates is refused.
 
@@ -90,15 +90,27 @@ func (c Command) IsFetch() bool {
 	return (c.Op == OpPublish || c.Op == OpStage) && c.Record.Origin != nil
 }
 
-// HasRevokedToken reports whether a request would be refused for one of its tokens.
-func (c *Catalog) HasRevokedToken(request Command) (has bool) {
-	c.store.View(func(v *tables.View) { has = hasRevokedToken(v, &request) })
+// HasEndedToken reports whether a request would be refused for one of its tokens.
+func (c *Catalog) HasEndedToken(request Command) (has bool) {
+	c.store.View(func(v *tables.View) { has = hasEndedToken(v, &request, &mirrorOf(v).summary) })
 	return has
 }
 
-func hasRevokedToken(v *tables.View, c *Command) bool {
-	return slices.ContainsFunc(c.Tokens, func(id string) bool { return access.IsRevocation(v.Get(settings, object.TokenPrefix+id)) })
+func hasEndedToken(v *tables.View, c *Command, s *Summary) bool {
+	var unixMs int64 // no token expires before Format6
+	if s.Format >= Format6 {
+		unixMs = c.dateAt(s.Time)
+	}
+	return slices.ContainsFunc(c.Tokens, func(id string) bool { return grantOf(v, id).HasEnded(unixMs) })
 }
+
+func grantOf(v *tables.View, id string) access.Grant {
+	return access.GrantIn(v.Get(settings, object.TokenPrefix+id))
+}
+
+// dateAt is when a request takes effect. The ledger's time moves only at each tick, and the leader's date on the
+// request is from before any wait for its turn, so the later is the nearer.
+func (c *Command) dateAt(t Time) int64 { return max(t.UnixMs, c.UnixMs, c.Record.PublishedUnixMs) }
 
 // refusalAtGate gives the reason for which a request can never be carried out, or zero.
 func (s *step) refusalAtGate(c *Command) object.Reason {
@@ -106,7 +118,7 @@ func (s *step) refusalAtGate(c *Command) object.Reason {
 	case s.Format < Format5:
 	case c.Guard() == 0 || s.Format < gates[c.Op].since:
 		return object.Malformed
-	case hasRevokedToken(&s.View, c):
+	case hasEndedToken(&s.View, c, &s.Summary):
 		return object.Unauthenticated
 	case c.IsFetch() && !c.Record.Origin.IsFrom(s.buckets.byName[c.Record.Name.Bucket()].Origin):
 		return object.NotNow
