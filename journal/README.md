@@ -179,6 +179,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [known-bugs-settled](known-bugs-settled.md): what became of the doubtful limits, tests and documents of 0.2.0
 - [earlier-cases](earlier-cases.md): the outside cases of earlier builds, run on format 6
 - [refuting-the-limits](refuting-the-limits.md): attempts to cure what was called unavoidable
+- [large-versions](large-versions.md): 64 GiB, as parts with a floor each
 - [large-files](large-files.md): work that was set aside, and why
 - [past-benchmarks](past-benchmarks.md): the comparisons of earlier builds
 - [the-target-again](the-target-again.md): two runs of 400 boxes, and the collapse of 4,000

@@ -242,6 +242,10 @@ type Upload struct {
 	Slot object.Slot
 	// Encoded names the version's own compressed variants.
 	Encoded object.Encoded
+	// Joined, if set, takes the place of Body. PartsMD5 is then set, whatever Parts is.
+	Joined *Joined
+	// Instead, if set, is called when Body has ended. If it gives an upload, the bytes are saved as that one's.
+	Instead func(Digests) (*Upload, error)
 	// Permit, if set, is called when the bytes are safe, just before the commit. It may wait. An error publishes nothing.
 	Permit func() error
 	// Patience is how much longer than usual the saved bytes are kept for their commit, since Permit may wait that long.

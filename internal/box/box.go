@@ -19,6 +19,7 @@ import (
 	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/large"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/floating"
@@ -67,7 +68,8 @@ type box struct {
 	expected        *expect.Holder
 	volume          *store.Dir
 	census          *census.Census
-	publisher       api.Publisher
+	versionCensus   large.Census // is the census, with large versions
+	publisher       *large.Publisher
 	compressor      api.Publisher // is the publisher, with compressed variants
 	origins         *origin.Reader
 	services        *service.Services

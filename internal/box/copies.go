@@ -2,6 +2,7 @@ package box
 
 import (
 	"harborline.example/tidewater/internal/box/core"
+	"harborline.example/tidewater/internal/custody/large"
 	"harborline.example/tidewater/internal/custody/store"
 )
 
@@ -35,6 +36,7 @@ func (b *box) wireCopies() (err error) {
 	b.trustedHolder = copies.TrustedHolder
 	b.publisher = copies.Publisher
 	b.census = copies.Census
+	b.versionCensus = large.Census{Lookup: b.ledger.Lookup, Files: copies.Census, TrustedHolders: copies.TrustedHolder}
 	b.repairer = copies.Repairer
 	b.drainer = copies.Drainer
 	b.expected = copies.Expected

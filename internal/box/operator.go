@@ -2,7 +2,6 @@ package box
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/frontend/admin"
@@ -20,6 +19,10 @@ const maxVersionsNamed = 10
 func (b *box) copies(name object.Name) (found []overview.Copy) {
 	for rec, ok := b.ledger.Newest(name); ok; rec, ok = b.ledger.Before(name, rec.Version) {
 		if rec.Deleted {
+			continue
+		}
+		if rec.IsLarge() {
+			found = append(found, b.copiesOfParts(rec)...)
 			continue
 		}
 		stored, _ := b.ledger.Lookup(rec.Variant(object.Plain))
@@ -54,6 +57,9 @@ func (b *box) demandCopy(rec object.Record) overview.Copy {
 // holders names the boxes that may have the floor copies of a name's newest version.
 func (b *box) holders(_ context.Context, name object.Name) []roster.Box {
 	newest, _ := b.ledger.Newest(name)
+	if newest.IsLarge() {
+		return b.holdersOfParts(newest)
+	}
 	rec, ok := b.ledger.Lookup(newest.Variant(object.Plain))
 	if !ok || rec.Deleted {
 		return nil
@@ -133,6 +139,7 @@ func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 		Unconfirmed: len(found.Unconfirmed), Lost: found.Lost,
 	}
 	for _, rec := range found.FirstLost {
+		rec.Name = rec.Name.Whole()
 		for _, v := range b.versionsMadeOf(rec) {
 			result.FirstLost = append(result.FirstLost, admin.LostVersion{Name: rec.Name, Version: v, Compressed: rec.Upload.IsEncoded()})
 		}
@@ -140,12 +147,12 @@ func (b *box) check(ctx context.Context) (admin.CheckResult, error) {
 	return result, err
 }
 
-// versionsMadeOf gives the numbers by which a record's bytes can be erased. A deployed file, or a compressed
+// versionsMadeOf gives the numbers by which a record's bytes can be erased. A deployed file, a part or a compressed
 // variant, has a number of its own, but goes only with the last of its name's versions that refers to it.
 func (b *box) versionsMadeOf(stored object.Record) (versions []object.Version) {
 	rec, ok := b.ledger.Newest(stored.Name)
 	for stored.Staged && ok && rec.Version > stored.Version && len(versions) < maxVersionsNamed {
-		if slices.Contains([]object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip}, stored.Version) {
+		if rec.RefersTo(stored.Version) {
 			versions = append(versions, rec.Version)
 		}
 		rec, ok = b.ledger.Before(stored.Name, rec.Version)

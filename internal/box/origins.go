@@ -12,7 +12,7 @@ func (b *box) wireOrigins() error {
 		Ledger:    b.ledger,
 		Next:      b.delivery.Reader,
 		Publisher: b.compressor,
-		Census:    b.census,
+		Census:    b.versionCensus,
 		Log:       b.log,
 	})
 	return nil

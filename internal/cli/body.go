@@ -97,9 +97,9 @@ func spool(input io.Reader, confirmWhole func() error) (*io.SectionReader, func(
 		copied.Close()
 		os.Remove(copied.Name())
 	}
-	n, err := io.Copy(copied, io.LimitReader(input, object.MaxBytes+1))
-	if n > object.MaxBytes {
-		err = fmt.Errorf("an object may have at most %d bytes, and the input has more", object.MaxBytes)
+	n, err := io.Copy(copied, io.LimitReader(input, object.MaxVersionBytes+1))
+	if n > object.MaxVersionBytes {
+		err = fmt.Errorf("an object may have at most %d bytes, and the input has more", int64(object.MaxVersionBytes))
 	}
 	if err == nil {
 		err = confirmWhole()
@@ -145,7 +145,7 @@ type steadyFile struct {
 
 // steady reads a file through once, and gives a body that is held to what was read.
 func steady(file *os.File, opened os.FileInfo) (*io.SectionReader, error) {
-	if opened.Size() > object.MaxBytes {
+	if opened.Size() > object.MaxVersionBytes {
 		return io.NewSectionReader(file, 0, opened.Size()), nil // for the box to refuse
 	}
 	s := &steadyFile{file: file, opened: opened, seed: maphash.MakeSeed()}

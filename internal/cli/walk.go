@@ -106,8 +106,8 @@ func (l *lister) add(key string, e entry) error {
 	switch {
 	case badName != nil:
 		return fmt.Errorf("%q: %w", key, badName)
-	case e.info.Size() > object.MaxBytes:
-		return fmt.Errorf("%s has %s, and an object may have at most %s", key, size(e.info.Size()), size(object.MaxBytes))
+	case e.info.Size() > object.MaxVersionBytes:
+		return fmt.Errorf("%s has %s, and an object may have at most %s", key, size(e.info.Size()), size(object.MaxVersionBytes))
 	case len(l.files) == object.MaxReleaseFiles:
 		return fmt.Errorf("%s has more than the %d files that a release may have (is it the build's output folder?)", l.folder.Name(), object.MaxReleaseFiles)
 	}

@@ -193,8 +193,9 @@ func unsignedFolder(holder roster.Member) string {
 // lostFoundName is that of an upload which was meant for a name.
 func lostFoundName(folder string, meant object.Name, p Provenance) object.Name {
 	meant = object.Name(strings.TrimPrefix(string(meant.WithoutQuery()), object.LostFound+"/"))
-	if _, err := object.ParseName(string(meant)); err != nil {
+	if object.CheckStoredName(meant) != nil {
 		meant = ""
 	}
+	meant = meant.Printable()
 	return object.LostFoundName(folder+string(cmp.Or(meant, "-/unnamed")), p.place().Position, p.Upload)
 }

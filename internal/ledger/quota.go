@@ -107,8 +107,8 @@ func (d *desk) proposeFetch(ctx context.Context, c catalog.Command) (voting.Rece
 	if d.view.Bucket(bucket).Origin == "" { // it was taken away during the fetch, so nothing would ever correct this answer
 		return d.voter.Propose(ctx, c.Vetoed(object.NotNow))
 	}
-	earlier := d.fetches.enter(bucket, c.Record.Size)
-	defer d.fetches.leave(bucket, c.Record.Size)
+	earlier := d.fetches.enter(bucket, c.Record.FileBytes())
+	defer d.fetches.leave(bucket, c.Record.FileBytes())
 	c.DefaultQuota = d.view.defaultQuotaForFetch(bucket, earlier)
 	return d.voter.Propose(ctx, c)
 }

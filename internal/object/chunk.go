@@ -6,7 +6,7 @@ const (
 	// ChunkBytes is the unit that is hashed and moved. One chunk occupies the slowest
 	// uplink (100 Mbit/s) for 5 ms, which bounds how long a bulk transfer can hold up a read.
 	ChunkBytes = 64 << 10
-	// MaxBytes is the largest object: five times the largest clip, with ChunkHashes that fit one message.
+	// MaxBytes is the largest file: five times the largest clip, with ChunkHashes that fit one message.
 	MaxBytes = 256 << 20
 	// HashBytes is the length of a Hash.
 	HashBytes = 32

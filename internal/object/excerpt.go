@@ -212,6 +212,16 @@ func (x *Excerpt) At(name Name, v Version) (Record, bool) {
 	return Record{}, false
 }
 
+// StagedAt finds one of the staged versions, or gives nil.
+func (x *Excerpt) StagedAt(v Version) *Record {
+	for i := range x.Staged {
+		if x.Staged[i].Version == v {
+			return &x.Staged[i]
+		}
+	}
+	return nil
+}
+
 // Bucket gives a bucket's terms. One that the excerpt says nothing of is taken to be private.
 func (x *Excerpt) Bucket(name string) BucketTerms {
 	i := slices.IndexFunc(x.Terms.Buckets, func(b BucketTerms) bool { return b.Name == name })

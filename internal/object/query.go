@@ -31,8 +31,14 @@ func (n Name) WithoutQuery() Name {
 	return Name(plain)
 }
 
-// CheckStoredName is ParseName for a name that another box has sent, which may have a query.
+// CheckStoredName is ParseName for a name that another box has sent, which may have a query, or be a part's.
 func CheckStoredName(n Name) error {
+	if n.IsPart() {
+		if _, ok := n.Place(); !ok {
+			return Refuse(Malformed, "a key must be UTF-8 without control characters")
+		}
+		n = n.Whole()
+	}
 	plain, hash, hasQuery := strings.Cut(string(n), QueryMark)
 	if hasQuery && (len(hash) != 2*queryHashBytes || strings.Trim(hash, "0123456789abcdef") != "") {
 		return Refuse(Malformed, "a key must be UTF-8 without control characters")

@@ -29,7 +29,8 @@ type Record struct {
 	Holders []roster.Box `cbor:"7,keyasint,omitempty"`
 	// Copyset is the one that the version is in. Holders are then its Names, which the catalogue fills in as the record is read.
 	Copyset CopysetID `cbor:"112,keyasint,omitempty"`
-	// Key 113 is kept for the manifest of a version that is stored in parts, each a staged version with its own copyset.
+	// Manifest is set in a large version, and in a link to one. It is never modified.
+	Manifest Manifest `cbor:"113,keyasint,omitempty"`
 
 	ContentType string `cbor:"8,keyasint,omitempty"`
 	// PublishedUnixMs orders nothing, and nothing is deleted by it.

@@ -43,18 +43,24 @@ type choice struct {
 	needs locate.Want
 	// found is set once a search has found that. needs.Also are then the boxes that have it.
 	found bool
+	// later is what follows needs, in a large version.
+	later laterParts
 }
 
 // fill makes c the choice of one way to one version, if there is such a variant. Records are large, and every
 // connection keeps the stack that a hit needs, so they go by pointer here.
 func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole bool) (ok bool) {
+	if rec.IsLarge() && w.stored == object.Plain {
+		return !w.decoded && s.fillLarge(c, q, rec)
+	}
+	c.later = laterParts{}
 	switch stored := rec.Variant(w.stored); stored {
 	case 0:
 		return false
 	case rec.Version:
 		c.needs.Record = *rec
 	default:
-		c.needs.Record, ok = s.lookup(stored)
+		c.needs.Record, ok = lookup(s.Catalog, s.excerpt, stored)
 		if !ok {
 			return false // it has just been erased
 		}
@@ -127,6 +133,9 @@ func (s *seeker) choices(q api.Query, newest object.Record) iter.Seq[choice] {
 		}
 		whole := s.goesByWhole(&q, &newest)
 		for rec := range version.Candidates(bounds(q), s.known, newest) {
+			if whole && rec.IsLarge() {
+				break // no one search can vouch for all of it, so it neither stands in, nor is stood in for
+			}
 			if !yieldWays(rec, whole) {
 				return
 			}

@@ -75,6 +75,8 @@ type Catalog interface {
 // It fails with locate.ErrUnreachable if no copy is in reach.
 type Fetcher interface {
 	Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error)
+	// Follow asks for the next part of a read that has begun, and doesn't wait.
+	Follow(ctx context.Context, want locate.Want, patience time.Duration) api.Body
 	// Save has what the box keeps of a version synced, once a span of it has been read. It returns what to wait for, or nil.
 	Save(object.Record, object.Span) <-chan struct{}
 	// Backlog is about how long the uplink may keep a read that began at some time.

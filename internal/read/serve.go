@@ -29,6 +29,11 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
+	if c.later.span.Length > 0 {
+		if err := s.confirmLaterParts(ctx, c, fresh, limit); err != nil {
+			return err
+		}
+	}
 	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
@@ -81,7 +86,8 @@ func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var delay time.Duration
-	if !c.decoded && needs.Span == c.span && c.span == c.span.Start() {
+	isAllOfRead := needs.Span == c.span || c.later.manifest != nil && needs.Span.Length == c.span.Length
+	if !c.decoded && isAllOfRead && c.span == c.span.Start() {
 		delay = bytesFirst + lagTurns*s.Clock.Lag()
 		c.needs.AtHand = cancel
 	}
@@ -96,17 +102,19 @@ func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 }
 
 // begin fills in an answer's bytes.
-func (r *Reader) begin(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
+func (s *seeker) begin(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
 	switch {
 	case c.span.Length == 0:
 		return nil
 	case q.Peek:
-		a.Source = r.peek(ctx, c)
+		a.Source = s.peek(ctx, c)
 		return nil
+	case c.later.span.Length > 0:
+		return s.beginParts(ctx, q, a, c)
 	}
-	err := r.fetchFirst(ctx, q, a, c)
+	err := s.fetchFirst(ctx, q, a, c)
 	if err == nil {
-		r.endOnceSaved(a, &c.needs.Record, c.needs.Span)
+		s.endOnceSaved(a, &c.needs.Record, c.needs.Span)
 	}
 	return err
 }
@@ -116,7 +124,9 @@ func (r *Reader) fetchFirst(ctx context.Context, q *api.Query, a *api.Answer, c 
 		return r.decode(ctx, a, c)
 	}
 	want := c.needs
-	want.Span = c.span
+	if c.later.manifest == nil {
+		want.Span = c.span
+	}
 	first, source, rest, err := r.Fetcher.Read(r.markMiss(ctx, q, &want), want, q.Patience)
 	a.First = first.Data
 	a.FirstRef = first.Ref

@@ -169,13 +169,12 @@ func (s *seeker) mayGoBy(q *api.Query, x *object.Excerpt) bool {
 	return !isOriginsToSay && !slices.ContainsFunc(q.RestsOn, hasChanged) && x.Terms.ReadAlike(s.Catalog.Terms(x.Topic))
 }
 
-// lookup finds a staged version.
-func (s *seeker) lookup(v object.Version) (object.Record, bool) {
-	if s.excerpt != nil {
-		i := slices.IndexFunc(s.excerpt.Staged, func(rec object.Record) bool { return rec.Version == v })
-		if i >= 0 {
-			return s.excerpt.Staged[i], true
+// lookup finds a staged version. The excerpt may be nil.
+func lookup(c Catalog, x *object.Excerpt, v object.Version) (object.Record, bool) {
+	if x != nil {
+		if rec := x.StagedAt(v); rec != nil {
+			return *rec, true
 		}
 	}
-	return s.Catalog.Lookup(v)
+	return c.Lookup(v)
 }

@@ -131,7 +131,7 @@ func worthTrying(u api.Upload) bool {
 	wrongSize := u.Size >= 0 && (u.Size < leastBytes || u.Size > mostBytes)
 	alreadyEncoded := u.Meta["content-encoding"] != ""
 	forbidden := strings.Contains(u.Meta[object.MetaCacheControl], "no-transform")
-	if wrongSize || alreadyEncoded || forbidden {
+	if wrongSize || alreadyEncoded || forbidden || u.Joined != nil {
 		return false
 	}
 	rec := object.Record{Name: u.Name, ContentType: u.ContentType}

@@ -4,13 +4,14 @@ package core
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"time"
 
-	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/custody/census"
 	"harborline.example/tidewater/internal/custody/drain"
 	"harborline.example/tidewater/internal/custody/keep"
+	"harborline.example/tidewater/internal/custody/large"
 	"harborline.example/tidewater/internal/custody/publish"
 	"harborline.example/tidewater/internal/custody/repair"
 	"harborline.example/tidewater/internal/custody/store"
@@ -46,7 +47,7 @@ type Copies struct {
 	Floor         *store.Floor
 	Delivery      *delivery.Delivery
 	TrustedHolder *keep.TrustedHolder
-	Publisher     api.Publisher
+	Publisher     *large.Publisher
 	Census        *census.Census
 	Repairer      *repair.Repairer
 	Drainer       *drain.Drainer
@@ -98,17 +99,30 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 		Placement: engine,
 		Fill:      c.Delivery.Fetcher.Fill,
 	})
+	published := func(rec, previous object.Record) {
+		engine.Published(firstFile(cfg.Ledger, rec), firstFile(cfg.Ledger, previous))
+	}
 	cfg.Ledger.Watch(func(change ledger.Change) {
 		switch {
 		case change.Successor.Version != 0:
-			engine.Published(change.Successor, change.Previous)
+			published(change.Successor, change.Previous)
 		case change.Record.Version == 0: // the change is to no object
+		case change.Erased && change.Record.IsLarge(): // each of its parts is told of
 		case change.Erased:
 			engine.Erased(change.Record)
 		case !change.Record.Staged:
-			engine.Published(change.Record, change.Previous)
+			published(change.Record, change.Previous)
 		}
 	})
+}
+
+// firstFile is a large version's first part, which is where its readers begin, or else the record itself.
+func firstFile(l *ledger.Ledger, rec object.Record) object.Record {
+	for _, part := range rec.Manifest.Parts() {
+		first, _ := l.Lookup(part.Version)
+		return first
+	}
+	return rec
 }
 
 func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
@@ -128,7 +142,14 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Log:         cfg.Log,
 	})
 	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.TrustedHolder.Distrusts})
-	c.Publisher = c.TrustedHolder.Publisher(publisher)
+	c.Publisher = large.New(large.Config{
+		Files:  c.TrustedHolder.Publisher(publisher),
+		Ledger: cfg.Ledger,
+		Check:  publisher.Check,
+		Pull: func(ctx context.Context, rec object.Record, to io.Writer) error {
+			return c.Delivery.Pull(ctx, rec, cfg.Ledger.FloorHolders(rec), true, to)
+		},
+	})
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,
 		Net:    cfg.Net,

@@ -109,7 +109,7 @@ func (t *taking) takeEntries(ctx context.Context) (tookAny bool, _ error) {
 	run, err := archive.Apply(t.catalogue, encoded, func(c catalog.Change) {
 		private = cmp.Or(private, privateBucketOf(t.catalogue, c.Record))
 		if c.Erased {
-			t.churning[c.Record.Name] = true
+			t.churning[c.Record.Name.Printable()] = true
 		}
 	})
 	if err != nil || len(run.Entries) == 0 {

@@ -46,7 +46,7 @@ type File struct {
 }
 
 func fileOf(r object.Record) File {
-	return File{Name: r.Name, Version: r.Version, Root: r.Root, Size: r.Size, IsVariant: r.Upload.IsEncoded()}
+	return File{Name: r.Name.Printable(), Version: r.Version, Root: r.Root, Size: r.Size, IsVariant: r.Upload.IsEncoded()}
 }
 
 func (f File) blob() string { return fmt.Sprintf("%s-%d", blobName(filesDir, f.Root), f.Size) }

@@ -32,7 +32,7 @@ func (p publisher) Publish(ctx context.Context, in api.Upload) (object.Record, e
 	k := p.k
 	body := &tee{k: k, in: in.Body, size: in.Size}
 	defer body.discard()
-	if k.isNeeded() && !in.IsEncoded && in.Size != 0 {
+	if k.isNeeded() && !in.IsEncoded && in.Size != 0 && in.Joined == nil {
 		in.Body = body
 	}
 	var isBare bool

@@ -189,7 +189,7 @@ func noteOf(was object.Record) []byte {
 	if was.Name == "" {
 		return nil
 	}
-	note := fmt.Appendf(nil, "name: %s\n", was.Name)
+	note := fmt.Appendf(nil, "name: %s\n", was.Name.Printable())
 	if was.Version != 0 {
 		note = fmt.Appendf(note, "version: %d\n", was.Version)
 	}

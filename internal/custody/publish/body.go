@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"crypto/md5"
 	"errors"
 	"hash"
 	"io"
@@ -19,11 +18,11 @@ type body struct {
 	read     int64
 	ended    bool
 	hashes   object.ChunkHashes
-	md5      hash.Hash // for S3's ETag; nothing relies on it
+	md5      hash.Hash // for S3's ETag, or nil if that is not made of it
 }
 
 func newBody(in io.Reader, declared int64) *body {
-	return &body{in: in, declared: declared, md5: md5.New()}
+	return &body{in: in, declared: declared}
 }
 
 // head reads up to so many chunks.
@@ -67,7 +66,9 @@ func (b *body) next() ([]byte, error) {
 		return nil, object.Refuse(object.Malformed, "the upload doesn't have the %d bytes that it declared", b.declared)
 	case len(chunk) > 0:
 		b.hashes = b.hashes.Add(chunk)
-		b.md5.Write(chunk)
+		if b.md5 != nil {
+			b.md5.Write(chunk)
+		}
 	}
 	return chunk, nil
 }

@@ -42,7 +42,7 @@ type disks struct {
 }
 
 func (d *disks) observe(c ledger.Change) {
-	bytes := c.Record.Size
+	bytes := c.Record.FileBytes()
 	if c.Erased {
 		bytes = -bytes
 	}

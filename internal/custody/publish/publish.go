@@ -81,24 +81,24 @@ func (p *Publisher) Publish(ctx context.Context, in api.Upload) (object.Record, 
 // bytes as its holders. The record's may be others, since their copyset can change hands before the
 // commit.
 func (p *Publisher) PublishIf(ctx context.Context, in api.Upload, check func(draft object.Record) error) (object.Record, error) {
-	if in.Size > object.MaxBytes {
+	if in.Size > object.MaxBytes && in.Joined == nil {
 		return object.Record{}, errTooLarge()
 	}
-	if err := object.CheckOwnBucket(in.Name.Bucket()); err != nil {
-		return object.Record{}, err
-	}
-	if err := p.awaitLeader(ctx); err != nil {
-		return object.Record{}, err
-	}
-	if err := p.checkRoom(in, max(in.Size, 0)); err != nil {
+	err := p.Check(ctx, in)
+	if err != nil {
 		return object.Record{}, err
 	}
 	u := p.newUpload(in)
-	err := u.save(ctx)
-	p.families.notePublish(u.draft.Size)
+	if in.Joined != nil {
+		u.join()
+	} else {
+		err = u.save(ctx)
+		p.families.notePublish(u.draft.Size)
+	}
 	if err == nil && in.Size < 0 {
 		err = p.checkRoom(in, u.draft.Size)
 	}
+	in = u.in // it may have become a part's
 	if err == nil {
 		err = check(u.draft)
 	}

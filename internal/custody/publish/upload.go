@@ -39,14 +39,11 @@ const (
 // An upload is one publish, up to its commit.
 type upload struct {
 	*Publisher
+	in     api.Upload
 	body   *body
 	draft  object.Record
 	ticket ledger.Ticket
 	intent []byte // signed
-	// patience is as in api.Upload.
-	patience time.Duration
-	// waited is as in api.Upload too.
-	waited time.Duration
 	load   load
 	// cost is as in custody.Need.
 	cost func(roster.Site) int
@@ -65,28 +62,36 @@ type upload struct {
 }
 
 func (p *Publisher) newUpload(in api.Upload) *upload {
-	u := &upload{Publisher: p, body: newBody(in.Body, in.Size), patience: in.Patience, waited: in.Waited, outcomes: map[roster.Member]error{}}
-	u.draft = object.Record{
-		Name:        in.Name,
-		ContentType: in.ContentType,
-		Meta:        in.Meta,
-		Parts:       in.Parts,
-		MD5:         in.PartsMD5,
-		Origin:      in.Origin,
-		Staged:      in.Staged,
-		Slot:        in.Slot,
-		Encoded:     in.Encoded,
-		Tags:        in.Tags,
-		Multipart:   in.Multipart,
-		BeganUnixMs: in.BeganUnixMs,
-		Copied:      in.Copied,
+	u := &upload{Publisher: p, in: in, body: newBody(in.Body, in.Size), outcomes: map[roster.Member]error{}}
+	if in.Parts == 0 {
+		u.body.md5 = md5.New()
 	}
+	u.describe()
 	rand.Read(u.draft.Upload[:])
 	if in.IsEncoded {
 		u.draft.Upload = u.draft.Upload.AsEncoded()
 	}
 	u.chunksHeld = u.checkOrders()
 	return u
+}
+
+// describe fills in what the publisher has said of the version.
+func (u *upload) describe() {
+	in := &u.in
+	draft := &u.draft
+	draft.Name = in.Name
+	draft.ContentType = in.ContentType
+	draft.Meta = in.Meta
+	draft.Parts = in.Parts
+	draft.MD5 = in.PartsMD5
+	draft.Origin = in.Origin
+	draft.Staged = in.Staged
+	draft.Slot = in.Slot
+	draft.Encoded = in.Encoded
+	draft.Tags = in.Tags
+	draft.Multipart = in.Multipart
+	draft.BeganUnixMs = in.BeganUnixMs
+	draft.Copied = in.Copied
 }
 
 // save returns once three boxes in two sites have sealed the bytes, and the draft describes them.
@@ -103,7 +108,7 @@ func (u *upload) save(ctx context.Context) error {
 	if u.body.ended {
 		size = u.body.read
 	}
-	err = u.backlog.enter(ctx, size, time.Now().Add(-u.waited))
+	err = u.backlog.enter(ctx, size, time.Now().Add(-u.in.Waited))
 	if err != nil {
 		return err
 	}
@@ -132,12 +137,15 @@ func (u *upload) save(ctx context.Context) error {
 
 // completeDraft completes the draft once the body has ended, takes the ticket, and signs the two.
 func (u *upload) completeDraft() (err error) {
+	if err := u.becomePart(); err != nil {
+		return err
+	}
 	u.draft.Size = u.body.read
 	u.draft.Root = u.body.hashes.Root()
 	if u.draft.Parts == 0 {
 		u.draft.MD5 = [md5.Size]byte(u.body.md5.Sum(nil))
 	}
-	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + u.patience + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
+	u.ticket = u.cfg.Ledger.Ticket(ticketLifetime + u.in.Patience + time.Duration(u.draft.Size/ticketBytesPerS)*time.Second)
 	u.intent, err = u.cfg.Ledger.SignIntent(u.draft, u.ticket)
 	return err
 }

@@ -112,7 +112,9 @@ func (rp *Repairer) missingIn(p plight) (versions []object.Version) {
 }
 
 // needsCopies is false of a deletion, of an erasure's link to another version's bytes, and of what has no bytes.
-func needsCopies(rec object.Record) bool { return !rec.Deleted && rec.Stored == 0 && rec.Size > 0 }
+func needsCopies(rec object.Record) bool {
+	return !rec.Deleted && rec.Stored == 0 && rec.FileBytes() > 0
+}
 
 // isMissing reports whether it falls to this box to show that a version is lost, if it is.
 func (rp *Repairer) isMissing(rec object.Record) bool {

@@ -29,7 +29,7 @@ func (rp *Repairer) observe(c ledger.Change) {
 		}
 	case c.Renamed.Version != 0:
 		rp.observeRecord(c.Renamed, true)
-	case c.Record.Version == 0 || c.Record.Deleted: // there are no bytes to keep
+	case c.Record.Version == 0 || c.Record.Deleted || c.Record.IsLarge(): // there are no bytes to keep
 	case c.Erased:
 		rp.observeErasure(c.Record)
 	default:

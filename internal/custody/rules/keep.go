@@ -35,7 +35,7 @@ func TrustedAmong(boxes []roster.Box, r *roster.Roster) (trusted []roster.Member
 // IsExposed reports whether a version's floor rests in part on the word of a box that is not trusted. Only then does it need trusted holders.
 // A compressed variant never does, since its plain version can be served in its place.
 func IsExposed(rec object.Record, r *roster.Roster) bool {
-	hasOwnBytes := !rec.Deleted && rec.Stored == 0 && rec.Size > 0 && !rec.Upload.IsEncoded()
+	hasOwnBytes := !rec.Deleted && rec.Stored == 0 && rec.FileBytes() > 0 && !rec.Upload.IsEncoded()
 	allTrusted := len(rec.Holders) > 0 && len(TrustedAmong(rec.Holders, r)) == len(rec.Holders)
 	return hasOwnBytes && !allTrusted
 }

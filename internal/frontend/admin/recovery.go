@@ -131,7 +131,7 @@ func (fe *Frontend) shortVersions(r *http.Request) (any, error) {
 	short, last, err := fe.cfg.Recovery.Short(r.Context(), after)
 	page := ShortPage{Last: last}
 	for _, s := range short {
-		page.Short = append(page.Short, ShortVersion{Name: s.Name, Version: s.Version, Bytes: s.Size, Root: s.Root[:], Variant: s.Upload.IsEncoded()})
+		page.Short = append(page.Short, ShortVersion{Name: s.Name.Printable(), Version: s.Version, Bytes: s.Size, Root: s.Root[:], Variant: s.Upload.IsEncoded()})
 	}
 	return page, err
 }

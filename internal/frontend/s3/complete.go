@@ -105,7 +105,7 @@ func (c *call) dispelDoubt(plan *parts.Plan) error {
 	if plan.Doubt == nil {
 		return nil
 	}
-	if err := plan.Doubt.Settle(c.ctx); err != nil {
+	if err := c.settle(plan.Doubt); err != nil {
 		return err
 	}
 	if c.mayHaveMade(plan.ID, plan.Doubt.Since) {
@@ -113,6 +113,13 @@ func (c *call) dispelDoubt(plan *parts.Plan) error {
 	}
 	plan.Doubt = nil
 	return nil
+}
+
+func (c *call) settle(doubt *parts.Doubt) error {
+	if doubt.Settle == nil {
+		return c.catchUp()
+	}
+	return doubt.Settle(c.ctx)
 }
 
 // mayHaveMade reports whether any of the name's versions after a position is the upload's, or has been erased and so might have been.
@@ -237,8 +244,6 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 	if err := c.refuseMiscut(chosen); err != nil {
 		return object.Record{}, err
 	}
-	joined := parts.Join(chosen)
-	defer joined.Close()
 	upload := api.Upload{ContentType: plan.ContentType, Meta: plan.Meta, Tags: plan.Tags, Multipart: plan.ID, Parts: len(chosen)}
 	upload.BeganUnixMs = cmp.Or(dateOfSources(chosen), c.unixMsAt(plan.Began))
 	if dateOfSources(chosen) != 0 {
@@ -264,7 +269,13 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 		if err := verifyComposite(checksum, chosen); err != nil {
 			return object.Record{}, err
 		}
+		checksum = payload.Checksum{}
 	}
+	if upload.Size > c.Parts.FileBytes() {
+		return c.publishLarge(upload, chosen, checksum)
+	}
+	joined := parts.Join(chosen)
+	defer joined.Close()
 	body, err := payload.Open(full, joined, upload.Size, sigv4.UnsignedPayload, nil)
 	if err != nil {
 		return object.Record{}, err

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"strings"
@@ -14,6 +15,7 @@ import (
 func (c *call) beginUpload() (err error) {
 	algorithm := c.r.Header.Get("X-Amz-Checksum-Algorithm")
 	plan := parts.Plan{Token: c.grant.ID, Name: c.name, FullChecksum: c.r.Header.Get("X-Amz-Checksum-Type") == "FULL_OBJECT" || algorithm == "CRC64NVME"}
+	plan.Since = c.Catalog.Position()
 	plan.ContentType, plan.Meta, err = c.meta()
 	if err != nil {
 		return err
@@ -42,7 +44,7 @@ func (c *call) putPart() error {
 	}
 	kept := intake.Upload{Bucket: c.bucket, PartsBytes: c.Parts.BytesBeside(c.bucket, c.query.Get("uploadId"), number)}
 	put := func(size int64, body io.Reader, checksum *payload.Checksum, source parts.Source) (parts.Part, error) {
-		return c.Parts.Put(c.name, c.query.Get("uploadId"), number, size, body, checksum, source)
+		return c.Parts.Put(c.ctx, c.name, c.query.Get("uploadId"), parts.Part{Number: number, Size: size, Source: source}, body, checksum)
 	}
 	if c.r.Header.Get(headerCopySource) != "" {
 		from, err := c.openSource(kept)
@@ -76,7 +78,7 @@ func (c *call) putPart() error {
 	}
 	part, err := put(body.Size, body, &body.Checksum, parts.Source{})
 	if err != nil {
-		return err
+		return cmp.Or(body.Err(), err) // which keeps its S3 code, whatever the publisher makes of it
 	}
 	if part.Checksum.Algorithm != "" {
 		c.w.Header().Set(part.Checksum.Header(), part.Checksum.Value)

@@ -7,6 +7,7 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
@@ -25,7 +26,7 @@ func TestPartsMustFitTheirBucketsQuota(t *testing.T) {
 	const partBytes = 800_000
 	r := newRig(t, func(cfg *s3.Config) {
 		cfg.Uploads = intake.New(quota(2*partBytes), 1<<30).Door(32 << 20)
-		cfg.Parts = must(parts.Open(t.TempDir(), store.NewBudget(1<<30)))
+		cfg.Parts = must(parts.Open(t.TempDir(), store.NewBudget(1<<30), apitest.OnlyFiles{}))
 	})
 	bytes := strings.Repeat("x", partBytes)
 	r.put("source", bytes)

@@ -43,7 +43,7 @@ func newRig(t *testing.T, changes ...func(*s3.Config)) rig {
 func newRigWithoutBucket(t *testing.T, changes ...func(*s3.Config)) rig {
 	box := apitest.New()
 	budget := store.NewBudget(1 << 20)
-	store, err := parts.Open(t.TempDir(), budget)
+	store, err := parts.Open(t.TempDir(), budget, apitest.OnlyFiles{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ const (
 	// maxDocumentBytes holds a request to delete 1,000 of the longest keys, or to join 10,000 parts.
 	maxDocumentBytes = 2 << 20
 	// maxRawBytes allows for the framing of an object sent in the smallest signed chunks.
-	maxRawBytes = object.MaxBytes + object.MaxBytes/32
+	maxRawBytes = object.MaxVersionBytes + object.MaxVersionBytes/32
 	// maxPage is S3's limit on a listing's page, and on one request's deletions.
 	maxPage = 1000
 	// beyondXML are the characters that a key may have and XML may not. The encoder would put another in their place, and so name another key.
@@ -77,7 +77,7 @@ func (c *call) body(u intake.Upload) (*payload.Body, error) {
 	if err != nil {
 		return nil, err
 	}
-	if body.Size > object.MaxBytes {
+	if body.Size > object.MaxVersionBytes {
 		return nil, reply.TooLarge()
 	}
 	u.Size = body.Size

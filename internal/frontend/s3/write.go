@@ -88,7 +88,7 @@ func (c *call) publishBody(upload api.Upload, body *payload.Body) (object.Record
 
 // publish makes a version of the request's name, under the request's conditions as well as the upload's own OneOf.
 func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
-	if upload.Size > object.MaxBytes {
+	if upload.Size > object.MaxVersionBytes {
 		return rec, reply.TooLarge()
 	}
 	upload.Name = c.name
@@ -112,7 +112,9 @@ func (c *call) publish(upload api.Upload) (rec object.Record, err error) {
 		return rec, fault.NotImplemented("If-None-Match on a write, other than *")
 	}
 	upload.Condition.Sender = c.turn
-	upload.Body = c.turn.Watch(upload.Body)
+	if upload.Joined == nil {
+		upload.Body = c.turn.Watch(upload.Body)
+	}
 	upload.Patience = c.turn.Patience()
 	began := time.Now()
 	rec, err = c.Publisher.Publish(c.ctx, upload)

@@ -36,7 +36,7 @@ func (r *ReadyAnswers) draft(a *ask, l *lookup) *readyAnswer {
 	}
 	rec := &l.answer.Record
 	stored, ok := r.ledger.Lookup(rec.Variant(l.answer.Encoding))
-	if !ok || rec.Version > l.vacancy.position {
+	if !ok || stored.IsLarge() || rec.Version > l.vacancy.position {
 		return nil
 	}
 	draft := &readyAnswer{

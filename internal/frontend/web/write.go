@@ -155,7 +155,7 @@ func (fe *Frontend) remove(ctx context.Context, w http.ResponseWriter, r *http.R
 }
 
 func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.Request, grant access.Grant, u api.Upload, permit func(*intake.Pass) error) (_ object.Record, err error) {
-	if r.ContentLength > object.MaxBytes {
+	if r.ContentLength > object.MaxVersionBytes {
 		return object.Record{}, reply.TooLarge()
 	}
 	if first(r.Header, "Content-Range") != "" {
@@ -173,7 +173,7 @@ func (fe *Frontend) publish(ctx context.Context, w http.ResponseWriter, r *http.
 	u.Permit = func() error { return permit(pass) }
 	u.Size = r.ContentLength
 	u.Waited = pass.Waited()
-	u.Body = pass.Body(reply.Upload(w, r, object.MaxBytes))
+	u.Body = pass.Body(reply.Upload(w, r, object.MaxVersionBytes))
 	if turn, hasTurn := u.Condition.Sender.(*writes.Turn); hasTurn {
 		u.Body = turn.Watch(u.Body)
 	}

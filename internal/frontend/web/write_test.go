@@ -81,11 +81,11 @@ func TestARefusalReachesAClientThatIsStillSending(t *testing.T) {
 func TestBadUploadsPublishNothing(t *testing.T) {
 	r := newRig(t, apitest.New())
 	for rest, want := range map[string]int{
-		"Content-Length: 100\r\n\r\ncut off":                        400,
-		"Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n":            400,
-		"Content-Length: 1\r\nContent-Range: bytes 1-1/2\r\n\r\nx":  400,
-		"Content-Length: 1\r\nContent-Type: \xff\r\n\r\nx":          400,
-		"Content-Length: 999999999\r\nExpect: 100-continue\r\n\r\n": 413,
+		"Content-Length: 100\r\n\r\ncut off":                          400,
+		"Transfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n":              400,
+		"Content-Length: 1\r\nContent-Range: bytes 1-1/2\r\n\r\nx":    400,
+		"Content-Length: 1\r\nContent-Type: \xff\r\n\r\nx":            400,
+		"Content-Length: 68719476737\r\nExpect: 100-continue\r\n\r\n": 413,
 	} {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(r.url, "http://"))
 		if err != nil {

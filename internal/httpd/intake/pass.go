@@ -143,6 +143,12 @@ func (p *Pass) grow(readBytes int64) error {
 		return nil
 	}
 	g := p.door.gate
+	if isLarge(readBytes) {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.books.grow(p.claim, unrecordedBytes(readBytes))
+		return nil
+	}
 	left, err := g.quotaFor(p.upload, readBytes)
 	if err != nil {
 		return err

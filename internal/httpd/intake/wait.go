@@ -142,7 +142,7 @@ func (p *Pass) goToGate(isRetry bool) (_ *queue, err error) {
 		verdict:     make(chan verdict, 1),
 	}
 	if u.Bucket != "" && u.Size >= 0 && u.Size+u.PartsBytes > smallBytes {
-		c.diskBytes = u.Size
+		c.diskBytes = unrecordedBytes(u.Size)
 		c.quotaBytes, err = p.door.gate.quotaFor(u, u.Size)
 		if err != nil {
 			return nil, err

@@ -80,7 +80,7 @@ func Linger(w http.ResponseWriter, r *http.Request, refusal error) {
 
 // TooLarge is the refusal of an object over the size limit.
 func TooLarge() error {
-	return object.Refuse(object.TooLarge, "an object may have at most %d bytes; publish it in pieces", object.MaxBytes)
+	return object.Refuse(object.TooLarge, "an object may have at most %d bytes; publish it in pieces", int64(object.MaxVersionBytes))
 }
 
 // Meta picks out the request headers that are kept with a version, and sent with its bytes.

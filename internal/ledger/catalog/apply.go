@@ -288,7 +288,8 @@ func (s *step) store(r, previous object.Record) object.Record {
 	r = s.joinCopyset(r)
 	s.Put(records, numberKey(r.Version), encodeRow(r))
 	s.Records++
-	s.Bytes += r.Size
+	s.Bytes += r.FileBytes()
+	s.claimParts(&r)
 	s.count(r, +1)
 	return withHolders(&s.View, r)
 }
@@ -350,6 +351,7 @@ func (s *step) remove(r object.Record) {
 	}
 	if isLink {
 		s.unrefer(r.Name, r.Stored)
+		s.unlinkRun(&r)
 	} else {
 		s.unstore(r)
 	}
@@ -361,9 +363,10 @@ func (s *step) unstore(r object.Record) {
 	s.versions.forget(r.Version)
 	s.Delete(records, numberKey(r.Version))
 	s.Records--
-	s.Bytes -= r.Size
+	s.Bytes -= r.FileBytes()
 	s.count(r, -1)
 	s.changes = append(s.changes, Change{Record: r, Erased: true})
+	s.giveUpParts(&r)
 	if e := r.Encoded; e != (object.Encoded{}) {
 		s.unrefer(r.Name, e.Brotli)
 		s.unrefer(r.Name, e.Gzip)

@@ -15,6 +15,8 @@ const (
 	maxTraced = 288
 	// maxSpans bounds the elections that an excerpt reaches back across, at 20 bytes each.
 	maxSpans = 128
+	// maxExcerptParts are the last of a large version's, which a box that is a minute behind lacks.
+	maxExcerptParts = 64
 )
 
 // Excerpt gives all that the catalogue has about a topic. One view covers it, so it is all of one
@@ -106,7 +108,12 @@ func excerptEntry(v *tables.View, name object.Name, steps *int) (entry object.Ex
 }
 
 func appendStaged(staged []object.Record, v *tables.View, rec *object.Record) []object.Record {
-	for _, version := range [...]object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip} {
+	versions := []object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip}
+	if rec.IsLarge() {
+		parts := slices.Sorted(rec.Files(object.Plain))
+		versions = append(versions[1:], parts[max(0, len(parts)-maxExcerptParts):]...)
+	}
+	for _, version := range versions {
 		variant, found := get[object.Record](v, records, numberKey(version))
 		if found {
 			staged = append(staged, withHolders(v, variant))

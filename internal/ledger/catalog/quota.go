@@ -150,6 +150,9 @@ func (s *step) quotaOf(bucket string, c Command) int64 {
 // admit refuses the command's record if it would be past its bucket's quota even once all that can make way has.
 // If more must make way than one entry may evict, it makes a start, and has the publisher try again.
 func (s *step) admit(c Command) object.Reason {
+	if c.Record.IsLarge() {
+		return s.checkParts(&c.Record) // each of which was admitted
+	}
 	if s.TakesRoomForRepair(c.Record, s.membersAfter().roster) && !s.evictsAsMuch(c) {
 		return object.NoRoom
 	}

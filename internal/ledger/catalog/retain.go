@@ -43,7 +43,7 @@ func (w *sweep) nthWithBytes(name object.Name, n int) (found object.Record, exis
 
 func (w *sweep) drop(r *object.Record) {
 	w.remove(*r)
-	w.stepsLeft--
+	w.stepsLeft -= erasureSteps(r)
 }
 
 // eraseBefore erases a name's records below a version, and reports whether it got to the end of them.

@@ -186,6 +186,9 @@ func (s *step) endStaging(k stagingKey, f fate) {
 
 // clearMembers gives up members of an ended staging, from a label on, and returns the steps that are left.
 func (s *step) clearMembers(k stagingKey, f fate, from string, steps int) int {
+	if f == lostFound && from == "" {
+		s.joinInLostFound(k)
+	}
 	rows := firstRows(&s.View, stagings, k.members(), from, steps+1)
 	s.Delete(stagings, endedPrefix+string(k))
 	if len(rows) > steps { // the label spares the next sweep a search past the deleted rows
@@ -198,7 +201,7 @@ func (s *step) clearMembers(k stagingKey, f fate, from string, steps int) int {
 		if !exists || f == unreferenced {
 			continue
 		}
-		if references, _ := get[int](&s.View, staged, nameKey(r.Name, r.Version)); f == lostFound && references == 1 {
+		if references, _ := get[int](&s.View, staged, nameKey(r.Name, r.Version)); f == lostFound && references == 1 && !r.Name.IsPart() {
 			s.linkInLostFound(r)
 		}
 		s.unrefer(r.Name, r.Version)

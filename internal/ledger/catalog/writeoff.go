@@ -94,7 +94,7 @@ func (s *step) writeOffRefused(c *Command) {
 
 // isWorthWritingOff is false of what no holder would put in the trash.
 func isWorthWritingOff(r *object.Record) bool {
-	return r.Size > 0 && r.Upload != object.UploadID{} && !r.Upload.IsEncoded()
+	return r.FileBytes() > 0 && r.Upload != object.UploadID{} && !r.Upload.IsEncoded()
 }
 
 func (s *step) writeOffDiscarded(upload object.UploadID) {

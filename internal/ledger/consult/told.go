@@ -229,7 +229,7 @@ func addEarlier(x *object.Excerpt, name object.Name, earlier *object.Excerpt) {
 		}
 		entry.Earlier = append(entry.Earlier, rec)
 		for _, staged := range earlier.Staged {
-			if slices.Contains([]object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip}, staged.Version) {
+			if rec.RefersTo(staged.Version) {
 				x.Staged = append(x.Staged, staged)
 			}
 		}

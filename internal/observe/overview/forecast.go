@@ -42,6 +42,10 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 	window := shortestWindow
 	hasLostOne := map[object.Name]bool{}
 	for rec := range records {
+		f.FloorBytes += floorOf(rec.FileBytes())
+		if rec.Name.IsPart() {
+			continue // all else is counted by its version
+		}
 		displaces, seen := hasLostOne[rec.Name]
 		if !seen && !rec.Upload.IsEncoded() && retained(rec.Name.Bucket()) {
 			displaces = rec.Previous != 0 // the oldest that is kept follows one that is not
@@ -51,13 +55,10 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 			continue
 		}
 		f.Versions++
-		blocks := (rec.Size + object.BlockBytes - 1) / object.BlockBytes
-		floorBytes := floorCopies * blocks * object.BlockBytes
-		f.FloorBytes += floorBytes
 		age := now.Sub(time.UnixMilli(rec.PublishedUnixMs))
 		window = max(window, min(age, growthWindow))
 		if age <= growthWindow && (rec.Previous == 0 || !displaces) {
-			grownBytes += floorBytes
+			grownBytes += floorOf(rec.Size)
 		}
 	}
 	f.GrowthBytesPerDay = int64(float64(grownBytes) * float64(day) / float64(window))
@@ -65,4 +66,9 @@ func NewForecast(now time.Time, members []roster.Member, records iter.Seq[object
 		f.DaysLeft = new(float64(max(f.CapacityBytes-f.FloorBytes, 0)) / float64(f.GrowthBytesPerDay))
 	}
 	return f
+}
+
+// floorOf is the room that the floor copies of so many bytes take.
+func floorOf(bytes int64) int64 {
+	return floorCopies * ((bytes + object.BlockBytes - 1) / object.BlockBytes) * object.BlockBytes
 }

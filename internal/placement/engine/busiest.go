@@ -55,7 +55,7 @@ func (e *Engine) ReadsPerMinute() map[object.Name]uint64 {
 	rates := map[object.Name]uint64{}
 	for v, rate := range latest.perMinute(e.now()) {
 		if rec, ok := e.Catalog.Lookup(v); ok {
-			rates[rec.Name] += rate
+			rates[rec.Name.Whole()] += rate
 		}
 	}
 	return rates

@@ -46,6 +46,7 @@ func (e *Engine) Decisions(name object.Name) []placement.Decision {
 			rec, _ := e.Catalog.Lookup(d.Version)
 			all[i].Name = rec.Name
 		}
+		all[i].Name = all[i].Name.Whole()
 	}
 	return slices.DeleteFunc(all, func(d placement.Decision) bool { return d.Name == "" || name != "" && d.Name != name })
 }

@@ -103,6 +103,9 @@ func (e *Engine) list(listing *placement.Listing, reads []nameRead) {
 // likeliest is the record of the bytes that most readers of a name will get. It has no size if there are none.
 func (e *Engine) likeliest(name object.Name) object.Record {
 	rec, _ := e.Catalog.Before(name, math.MaxUint64) // not Newest, whose cache is for the names that are being read
+	if rec.IsLarge() {
+		return object.Record{} // nobody guesses at a download of that size
+	}
 	if variant := cmp.Or(rec.Variant(object.Brotli), rec.Variant(object.Plain)); variant != rec.Version {
 		rec, _ = e.Catalog.Lookup(variant)
 	}
@@ -156,7 +159,7 @@ func (e *Engine) serveGuesses(_ context.Context, from roster.Member, m peer.Mess
 
 func (e *Engine) takeGuesses(guesses []guess) {
 	for _, g := range guesses {
-		if rec, _ := e.Catalog.Lookup(g.Version); rec.Size > 0 {
+		if rec, _ := e.Catalog.Lookup(g.Version); rec.FileBytes() > 0 {
 			e.guessed(rec, object.Span{Length: rec.Size}.Start(), placement.NextName, float64(g.Strength))
 		}
 	}

@@ -52,16 +52,18 @@ func newestUnder(ctx context.Context, c Catalog, prefix string) iter.Seq[object.
 	}
 }
 
-// filesOf yields the records of all the bytes that a reader of a version may be sent: one for each encoding.
+// filesOf yields the records of all the bytes that a reader of a version may be sent: one for each encoding, or part.
 func filesOf(c Catalog, rec object.Record) iter.Seq[object.Record] {
 	return func(yield func(object.Record) bool) {
 		for _, encoding := range [...]object.Encoding{object.Brotli, object.Gzip, object.Plain} {
-			file := rec
-			if v := rec.Variant(encoding); v != rec.Version {
-				file = fileAt(c, v)
-			}
-			if file.Size > 0 && !yield(file) {
-				return
+			for v := range rec.Files(encoding) {
+				file := rec
+				if v != rec.Version {
+					file = fileAt(c, v)
+				}
+				if file.Size > 0 && !yield(file) {
+					return
+				}
 			}
 		}
 	}

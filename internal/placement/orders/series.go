@@ -72,7 +72,7 @@ func (o *StandingOrders) seriesLocked(id object.Series) *series {
 
 // isOrderable reports whether a version, or a draft, is one that orders carry. An erasure's files are not read until it is.
 func isOrderable(rec *object.Record) bool {
-	return rec.Size > 0 && rec.Size <= MaxBytes && (!rec.Staged || rec.Upload.IsEncoded())
+	return rec.FileBytes() > 0 && rec.Size <= MaxBytes && (!rec.Staged || rec.Upload.IsEncoded())
 }
 
 func (o *StandingOrders) noteChange(c ledger.Change) {

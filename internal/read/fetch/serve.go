@@ -63,6 +63,9 @@ func (f *Fetcher) record(ctx context.Context, v object.Version, waitUntil time.T
 		_ = f.Catalog.Await(ctx, v)
 		rec, _ = f.Catalog.Lookup(v)
 	}
+	if rec.IsLarge() {
+		return object.Record{} // it has no chunks of its own
+	}
 	return rec
 }
 

@@ -128,7 +128,7 @@ func get(ctx context.Context, u *url.URL, header http.Header, askToClose bool) (
 	if err != nil {
 		return nil, failure("gave no answer that is HTTP", err)
 	}
-	limited.N = 2 * object.MaxBytes // the publisher has the exact limit
+	limited.N = 2 * object.MaxVersionBytes // the publisher has the exact limit
 	return r, nil
 }
 

@@ -89,7 +89,7 @@ func newInquiries() *revalidations {
 	return &revalidations{open: map[question]*revalidation{}, byGroup: map[group]int{}, closed: closed}
 }
 
-// about finds the revalidation that is under way or still stands, or begins one. It outlives the reader who began it.
+// about finds the revalidation that is under way or still stands, or begins one. It outlives the reader who began it, so find must bound its own time.
 func (s *revalidations) about(q question, newest object.Version, find func(context.Context, question) (verdict, error)) *revalidation {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -113,9 +113,7 @@ func (s *revalidations) about(q question, newest object.Version, find func(conte
 	s.open[q] = in
 	s.byGroup[of]++
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), pullTime)
-		defer cancel()
-		v, err := find(ctx, q)
+		v, err := find(context.Background(), q)
 		if err != nil && v.For >= 0 { // a lifetime that came with it was the object's, and not the failure's
 			v.For = retryAfter
 		}

@@ -41,8 +41,8 @@ func (r room) admit(ctx context.Context, name object.Name, from *response, quota
 	if err != nil {
 		return nil, nil, err
 	}
-	if size > object.MaxBytes {
-		return nil, nil, failure(fmt.Sprintf("sent more than the %d bytes that an object may have", object.MaxBytes), nil)
+	if size > object.MaxVersionBytes {
+		return nil, nil, failure(fmt.Sprintf("sent more than the %d bytes that an object may have", int64(object.MaxVersionBytes)), nil)
 	}
 	if size > quotaBytes {
 		return nil, nil, errOverQuota(name)

@@ -27,7 +27,7 @@ func TestAnAnswerTooLargeToBeAnObjectIsRefusedWithoutWaitingForRoom(t *testing.T
 		defer leave()
 
 		began := time.Now()
-		_, _, err = r.admit(t.Context(), "old/huge", announcing(object.MaxBytes+1), quotaBytes)
+		_, _, err = r.admit(t.Context(), "old/huge", announcing(object.MaxVersionBytes+1), quotaBytes)
 		if err == nil || object.AsRefusal(err).Reason != object.ServiceFailed || time.Since(began) > 0 {
 			t.Errorf("after %v it got %v, and not the origin's failure at once", time.Since(began), err)
 		}

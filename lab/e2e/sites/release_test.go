@@ -96,7 +96,7 @@ func TestBadFoldersAndTakenHostsAreRefusedAndLeaveNothing(t *testing.T) {
 	n.refuses("is empty", "deploy", t.TempDir(), "app")
 	n.refuses("no such file", "deploy", "nowhere", "app")
 	dir := folder{"index.html": nil, "film.mp4": nil}.write(t)
-	harness.Must(t, os.Truncate(filepath.Join(dir, "film.mp4"), object.MaxBytes+1))
+	harness.Must(t, os.Truncate(filepath.Join(dir, "film.mp4"), object.MaxVersionBytes+1))
 	n.refuses("film.mp4 has", "deploy", dir, "app")
 	dir = folder{"index.html": nil}.write(t)
 	harness.Must(t, os.Symlink("/etc/passwd", filepath.Join(dir, "outside")))

@@ -10,18 +10,38 @@ import (
 )
 
 // Join reads parts end to end. It fails if one has changed on the disk since it was sent.
-func Join(parts []Part) io.ReadCloser { return &joined{parts: parts, sum: md5.New()} }
+func Join(parts []Part) *Joined { return &Joined{parts: parts, sum: md5.New()} }
 
-type joined struct {
-	parts []Part   // those not finished
-	file  *os.File // of parts[0], once opened
+// Joined is some parts' bytes.
+type Joined struct {
+	parts []Part        // those not finished
+	file  io.ReadCloser // of parts[0], once opened
 	sum   hash.Hash
+	err   error
 }
 
-func (j *joined) Read(p []byte) (n int, err error) {
+func (j *Joined) Read(p []byte) (int, error) {
+	n, err := j.read(p)
+	if err != io.EOF {
+		j.err = err
+	}
+	return n, err
+}
+
+// Err is why Read failed, or nil.
+func (j *Joined) Err() error { return j.err }
+
+func (p Part) open() (io.ReadCloser, error) {
+	if p.isHere() {
+		return os.Open(p.path)
+	}
+	return p.openSaved(), nil
+}
+
+func (j *Joined) read(p []byte) (n int, err error) {
 	for len(j.parts) > 0 {
 		if j.file == nil {
-			j.file, err = os.Open(j.parts[0].path)
+			j.file, err = j.parts[0].open()
 			if err != nil {
 				return 0, err
 			}
@@ -42,7 +62,8 @@ func (j *joined) Read(p []byte) (n int, err error) {
 	return 0, io.EOF
 }
 
-func (j *joined) Close() error {
+// Close ends the reading.
+func (j *Joined) Close() error {
 	if j.file == nil {
 		return nil
 	}

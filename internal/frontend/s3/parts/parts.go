@@ -1,7 +1,8 @@
 // Package parts keeps the pieces of S3 multipart uploads until they are published as one version.
 //
-// Parts are not saved in the sense of a publish. They are on one box, count against its
-// disk budget, and go when the upload is completed or aborted, is left idle, or the box restarts.
+// An upload lives at one box, and outlives its restart. Its parts count against that box's disk
+// budget or, once they are too many for that, have floors of their own. They go when the upload is
+// completed or aborted, or is left idle.
 package parts
 
 import (
@@ -9,7 +10,6 @@ import (
 	"context"
 	"crypto/md5"
 	"crypto/rand"
-	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -53,15 +54,17 @@ type Plan struct {
 	// FullChecksum says that a checksum given at the end is of the bytes, and not of the parts' checksums.
 	FullChecksum bool
 	Began        time.Time
+	// Since is a position in the ledger from before it began.
+	Since object.Version
 	// Doubt is set once a try at completing the upload has failed without saying whether it published.
-	Doubt *Doubt
+	Doubt *Doubt `json:"-"`
 }
 
 // A Doubt is an unanswered try at completing an upload.
 type Doubt struct {
 	// Since is a position in the ledger from before the try.
 	Since object.Version
-	// Settle is as in api.Unanswered.
+	// Settle is as in api.Unanswered. It is nil if the try was an earlier run's, which any write of this one settles.
 	Settle func(context.Context) error
 }
 
@@ -73,7 +76,11 @@ type Part struct {
 	Checksum payload.Checksum
 	At       time.Time
 	Source   Source
-	path     string
+	// Saved has the bytes, if they are in the upload's staging and not at path.
+	Saved []object.Part
+	path  string
+	// staging is set in the parts that Finish lends.
+	staging api.Staging
 }
 
 // A Source is the version that a part was copied from. It is zero for a part that was sent.
@@ -94,6 +101,13 @@ type upload struct {
 	// joining is set while the parts are being read, when nothing may change them.
 	joining bool
 	expiry  *time.Timer
+	// arrivingBytes is the size of the parts that are on their way.
+	arrivingBytes int64
+	// staging is nil until it is needed. isOpened is set once the ledger has had it.
+	staging  api.Staging
+	isOpened bool
+	// isOfEarlierRun is set if that may have opened the staging.
+	isOfEarlierRun bool
 }
 
 // A Store holds one box's unfinished uploads.
@@ -101,15 +115,17 @@ type Store struct {
 	dir    string
 	anchor durable.Anchor
 	budget Budget
+	stager api.Stager
 
 	mu      sync.Mutex
 	uploads map[string]*upload
 	parts   int
 }
 
-// Open makes a Store in dir, and clears away what an earlier run left there.
-func Open(dir string, budget Budget) (*Store, error) {
-	return &Store{dir: dir, anchor: durable.AnchorOf(dir), budget: budget, uploads: map[string]*upload{}}, os.RemoveAll(dir)
+// Open makes a Store in dir, with the uploads that an earlier run left there.
+func Open(dir string, budget Budget, stager api.Stager) (*Store, error) {
+	s := &Store{dir: dir, anchor: durable.AnchorOf(dir), budget: budget, stager: stager, uploads: map[string]*upload{}}
+	return s, s.load()
 }
 
 // Begin starts an upload, and returns its ID.
@@ -120,52 +136,63 @@ func (s *Store) Begin(plan Plan) (string, error) {
 	if err := os.MkdirAll(s.dir, 0o755); err != nil {
 		return "", err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if own, _ := s.heldByLocked(plan.Token); !isFairShare(own, len(s.uploads), maxUploads) {
-		return "", errCrowded()
-	}
 	plan.ID = rand.Text()
 	plan.Began = time.Now()
-	expiry := time.AfterFunc(idleLimit, func() { s.Abort(plan.Name, plan.ID) })
-	s.uploads[plan.ID] = &upload{Plan: plan, parts: map[int]Part{}, expiry: expiry}
+	if err := s.add(plan); err != nil {
+		return "", err
+	}
+	if err := s.writeNote(s.planPath(plan.ID), plan); err != nil {
+		s.Abort(plan.Name, plan.ID)
+		return "", err
+	}
 	return plan.ID, nil
 }
 
-// Put stores a part, in place of any other with its number.
-func (s *Store) Put(name object.Name, id string, number int, size int64, body io.Reader, checksum *payload.Checksum, from Source) (Part, error) {
-	part := Part{Number: number, Size: size, At: time.Now(), Source: from}
-	if err := s.with(name, id, func(u *upload) error { return s.fitsLocked(u, part) }); err != nil {
-		return Part{}, err
+func (s *Store) add(plan Plan) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if own, _ := s.heldByLocked(plan.Token); !isFairShare(own, len(s.uploads), maxUploads) {
+		return errCrowded()
 	}
-	if err := s.budget.ReservePending(size); err != nil {
-		return Part{}, err
+	s.addLocked(plan)
+	return nil
+}
+
+func (s *Store) addLocked(plan Plan) *upload {
+	u := &upload{Plan: plan, parts: map[int]Part{}}
+	u.expiry = time.AfterFunc(idleLimit, func() { s.expire(u) })
+	s.uploads[plan.ID] = u
+	return u
+}
+
+// expire ends an upload, unless it is in use. One that its client has not used since a restart is
+// left to its lease: this disk may be an image from before its completion.
+func (s *Store) expire(u *upload) {
+	s.mu.Lock()
+	staging := u.staging
+	isIdle := u.arrivingBytes == 0 && !u.joining
+	if isIdle {
+		s.endLocked(u)
+	} else {
+		u.expiry.Reset(idleLimit)
 	}
-	err := s.write(&part, body)
-	if err == nil {
-		part.Checksum = *checksum // known only now, if it came in a trailer
-		err = s.with(name, id, func(u *upload) error {
-			if err := s.fitsLocked(u, part); err != nil {
-				return err
-			}
-			s.dropLocked(u, number)
-			u.parts[number] = part
-			s.parts++
-			return nil
-		})
+	s.mu.Unlock()
+	if isIdle {
+		abandon(staging)
 	}
-	if err != nil {
-		s.discard(part)
+}
+
+// bytesBeside is the size of all the parts but one.
+func (u *upload) bytesBeside(number int) int64 {
+	bytes := -u.parts[number].Size
+	for _, part := range u.parts {
+		bytes += part.Size
 	}
-	return part, err
+	return bytes
 }
 
 func (s *Store) fitsLocked(u *upload, part Part) error {
-	total := part.Size - u.parts[part.Number].Size
-	for _, other := range u.parts {
-		total += other.Size
-	}
-	if part.Size > object.MaxBytes || total > object.MaxBytes {
+	if part.Size > object.MaxVersionBytes-u.bytesBeside(part.Number) {
 		return reply.TooLarge()
 	}
 	if _, own := s.heldByLocked(u.Token); !isFairShare(own, s.parts, maxParts) {
@@ -187,47 +214,6 @@ func (s *Store) heldByLocked(token string) (uploads, parts int) {
 	return uploads, parts
 }
 
-func (s *Store) write(part *Part, body io.Reader) error {
-	if err := s.anchor.Check(); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(s.dir, "part-")
-	if err != nil {
-		return err
-	}
-	part.path = file.Name()
-	sum := md5.New()
-	rest := expect(s.budget, part.Size)
-	defer rest.end()
-	// Reading past the size is what makes the body give its verdict.
-	n, err := io.Copy(io.MultiWriter(file, sum, rest), io.LimitReader(body, part.Size+1))
-	err = cmp.Or(err, file.Close())
-	if err == nil && n != part.Size {
-		err = fault.Bad("IncompleteBody", "the part does not have the %d bytes that were declared", part.Size)
-	}
-	sum.Sum(part.MD5[:0])
-	return err
-}
-
-// A remainder tells the budget how much of a part has yet to be written.
-type remainder struct {
-	budget Budget
-	bytes  int64
-}
-
-func expect(budget Budget, bytes int64) *remainder {
-	budget.Unwritten(bytes)
-	return &remainder{budget: budget, bytes: bytes}
-}
-
-func (r *remainder) Write(p []byte) (int, error) {
-	r.bytes -= int64(len(p))
-	r.budget.Unwritten(-int64(len(p)))
-	return len(p), nil
-}
-
-func (r *remainder) end() { r.budget.Unwritten(-r.bytes) }
-
 // Parts lists an upload's parts, by number.
 func (s *Store) Parts(name object.Name, id string) (parts []Part, err error) {
 	err = s.with(name, id, func(u *upload) error {
@@ -237,7 +223,7 @@ func (s *Store) Parts(name object.Name, id string) (parts []Part, err error) {
 	return parts, err
 }
 
-// BytesBeside is the size of all of a bucket's parts, but for one that is about to be replaced.
+// BytesBeside is the size of a bucket's parts that the ledger doesn't count, but for one that is about to be replaced.
 func (s *Store) BytesBeside(bucket, id string, number int) (bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -246,7 +232,7 @@ func (s *Store) BytesBeside(bucket, id string, number int) (bytes int64) {
 			continue
 		}
 		for _, part := range u.parts {
-			if u.ID != id || part.Number != number {
+			if part.isHere() && (u.ID != id || part.Number != number) {
 				bytes += part.Size
 			}
 		}
@@ -267,10 +253,7 @@ func (s *Store) Plans() (plans []Plan) {
 
 // Abort ends an upload, and frees its parts.
 func (s *Store) Abort(name object.Name, id string) error {
-	return s.with(name, id, func(u *upload) error {
-		s.endLocked(u)
-		return nil
-	})
+	return s.Finish(name, id, func(*Plan, map[int]Part) error { return nil })
 }
 
 // Finish lends an upload's parts to publish, by number. If that succeeds the upload ends. If not, it
@@ -278,24 +261,35 @@ func (s *Store) Abort(name object.Name, id string) error {
 func (s *Store) Finish(name object.Name, id string, publish func(*Plan, map[int]Part) error) error {
 	var lent *upload
 	var plan Plan
+	stored := map[int]Part{}
 	if err := s.with(name, id, func(u *upload) error {
 		lent = u
 		plan = u.Plan
 		u.joining = true
+		for number, part := range u.parts {
+			part.staging = u.staging
+			stored[number] = part
+		}
 		return nil
 	}); err != nil {
 		return err
 	}
-	err := publish(&plan, lent.parts)
+	err := publish(&plan, stored)
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	staging := lent.staging
 	lent.joining = false
 	lent.Doubt = plan.Doubt
 	lent.expiry.Reset(idleLimit)
 	if err == nil {
 		s.endLocked(lent)
 	}
-	return err
+	s.mu.Unlock()
+	if err != nil {
+		return s.endIfGivenUp(name, id, err)
+	}
+	_ = durable.SyncDir(s.dir) // if the upload does come back, it is in doubt, and goes once it has been idle
+	abandon(staging)           // whose parts may have been joined into one file
+	return nil
 }
 
 // with calls do under the lock, if the upload exists and may be changed.
@@ -305,20 +299,30 @@ func (s *Store) with(name object.Name, id string, do func(*upload) error) error 
 	u := s.uploads[id]
 	switch {
 	case u == nil || u.Name != name:
-		return fault.New(http.StatusNotFound, "NoSuchUpload", "this box has no such upload: it has ended, or began at another box or before a restart; start it again, at one box")
+		return errNoSuchUpload()
 	case u.joining:
 		return object.Refuse(object.NotNow, "the upload is being completed")
 	}
 	u.expiry.Reset(idleLimit)
+	if u.isOfEarlierRun {
+		s.stagingLocked(u) // which renews its lease
+	}
 	return do(u)
 }
 
 func (s *Store) endLocked(u *upload) {
 	u.expiry.Stop()
+	os.Remove(s.planPath(u.ID))
 	for number := range u.parts {
 		s.dropLocked(u, number)
 	}
 	delete(s.uploads, u.ID)
+}
+
+func (s *Store) replaceLocked(u *upload, part Part) {
+	s.dropLocked(u, part.Number)
+	u.parts[part.Number] = part
+	s.parts++
 }
 
 func (s *Store) dropLocked(u *upload, number int) {
@@ -329,9 +333,17 @@ func (s *Store) dropLocked(u *upload, number int) {
 	}
 }
 
+// discard frees what a part has on this box.
 func (s *Store) discard(part Part) {
-	os.Remove(part.path)
-	s.budget.ReleasePending(part.Size)
+	os.Remove(part.notePath())
+	if part.isHere() {
+		os.Remove(part.path)
+		s.budget.ReleasePending(part.Size)
+	}
+}
+
+func errNoSuchUpload() error {
+	return fault.New(http.StatusNotFound, "NoSuchUpload", "this box has no such upload: it has ended, or began at another box; start it again, at one box")
 }
 
 func errCrowded() error {

@@ -5,12 +5,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
 	"time"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
 	"harborline.example/tidewater/internal/object"
@@ -25,7 +27,7 @@ type rig struct {
 
 func newRig(t *testing.T) rig {
 	budget := store.NewBudget(100)
-	store, err := Open(t.TempDir(), budget)
+	store, err := Open(t.TempDir(), budget, apitest.OnlyFiles{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -37,13 +39,17 @@ func newRig(t *testing.T) rig {
 }
 
 func (r rig) put(number int, size int64, body io.Reader) error {
-	_, err := r.Put("b/k", r.id, number, size, body, &payload.Checksum{}, Source{})
+	_, err := r.Put(r.Context(), "b/k", r.id, Part{Number: number, Size: size}, body, &payload.Checksum{})
 	return err
 }
 
 func (r rig) holds(files int, bytes int64) {
 	r.Helper()
-	if found, _ := os.ReadDir(r.dir); len(found) != files || r.budget.Usage().Floor != bytes {
+	found, _ := os.ReadDir(r.dir)
+	if files > 0 || len(r.Plans()) > 0 {
+		found = slices.DeleteFunc(found, func(f os.DirEntry) bool { return filepath.Ext(f.Name()) != "" }) // the notes
+	}
+	if len(found) != files || r.budget.Usage().Floor != bytes {
 		r.Fatalf("%d files and %d bytes of the budget, want %d and %d", len(found), r.budget.Usage().Floor, files, bytes)
 	}
 }
@@ -116,14 +122,6 @@ func TestAnAbandonedUploadGoes(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		r.holds(0, 0)
 	})
-}
-
-func TestARestartClearsUnfinishedUploads(t *testing.T) {
-	r := newRig(t)
-	r.put(1, 10, text(10))
-	r.budget = store.NewBudget(100)
-	Open(r.dir, r.budget)
-	r.holds(0, 0)
 }
 
 func TestAPartThatRotsIsNotPublished(t *testing.T) {

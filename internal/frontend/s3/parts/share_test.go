@@ -3,11 +3,12 @@ package parts
 import (
 	"testing"
 
+	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/custody/store"
 )
 
 func TestATokensUnfinishedUploadsLeaveRoomForAnothers(t *testing.T) {
-	s, err := Open(t.TempDir(), store.NewBudget(1<<20))
+	s, err := Open(t.TempDir(), store.NewBudget(1<<20), apitest.OnlyFiles{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -55,7 +55,12 @@ func (c Checksum) NewHash() (hash.Hash, error) {
 
 // Verify refuses unless h, from NewHash, has the checksum's value.
 func (c Checksum) Verify(h hash.Hash) error {
-	if base64.StdEncoding.EncodeToString(h.Sum(nil)) != c.Value {
+	return c.VerifyValue(base64.StdEncoding.EncodeToString(h.Sum(nil)))
+}
+
+// VerifyValue refuses unless the checksum has a value.
+func (c Checksum) VerifyValue(value string) error {
+	if value != c.Value {
 		return fault.Bad("BadDigest", "the %s checksum does not match the bytes that arrived, so nothing was stored", c.Algorithm)
 	}
 	return nil
