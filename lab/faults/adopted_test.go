@@ -15,6 +15,9 @@ func (tr *trial) adopted(versions map[int]bool) (map[int]bool, error) {
 	found, err := b.LostAndFound()
 	writes := map[int]bool{}
 	for _, o := range found {
+		if tr.eraseFoundParts(b, o) {
+			continue
+		}
 		known, _ := tr.audit.written.Load(sha256.Sum256(o.Bytes))
 		id, isKnown := known.(int)
 		if !isKnown {

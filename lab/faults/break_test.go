@@ -180,7 +180,7 @@ func (tr *trial) corrupt(b *harness.Box, writes ...saved) {
 	tr.audit.rot(b, writes, tr.flip)
 	flipEveryBlock(packOf(b))
 	for _, w := range writes {
-		tr.newClient(judge.Nothing).read(b, ask{name: w.Name, pinned: w.Version})
+		tr.newClient(judge.Nothing).read(b, ask{name: w.Name, pinned: w.Version, offset: w.span.offset, length: w.span.length})
 	}
 	tr.audit.expose(b)
 }

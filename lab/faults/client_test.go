@@ -232,6 +232,8 @@ type saved struct {
 	judge.Write
 	id, size int
 	tag      string
+	// span is a part's, within its version.
+	span ask
 }
 
 // A writeFunc makes one attempt at a write. It sets the Unsent and the Flaw of w.
@@ -263,11 +265,17 @@ func (tr *trial) writeBy(attempt writeFunc, b *harness.Box, w judge.Write, size 
 
 	var content []byte
 	if w.Kind == judge.Put {
+		if tr.isLarge(size) {
+			size += -size & (leastBytes - 1) // so that its last part can be told from any other
+		}
 		content = harness.Noise(fmt.Sprint(id), max(size, leastBytes))
 		if strings.HasSuffix(w.Name, ".wasm") {
 			content = []byte(courier.Module)
 		}
 		tr.audit.written.Store(sha256.Sum256(content), id)
+		if tr.isLarge(len(content)) {
+			tr.addParts(id, &w, content)
+		}
 		tr.mu.Lock()
 		tr.bodies[w.Name] = append(tr.bodies[w.Name], body{id, content})
 		tr.mu.Unlock()

@@ -32,7 +32,7 @@ func (tr *trial) live() []saved {
 func (tr *trial) awaitFloor(limit time.Duration, what string) {
 	tr.t.Helper()
 	harness.Within(tr.t, limit, what, func() error {
-		live := tr.live()
+		live := tr.liveFiles()
 		holders := tr.audit.holders()
 		for _, w := range live {
 			if up := slices.DeleteFunc(holders[w.id], func(box string) bool { return tr.state(tr.Box(box)) != "" }); !judge.Whole(up) {
@@ -68,7 +68,7 @@ func (tr *trial) finish() {
 		if err != nil {
 			return err
 		}
-		maps.Copy(kept, catalogue)
+		maps.Copy(kept, tr.filesOf(catalogue))
 		holders := tr.audit.holders()
 		for id := range kept {
 			if len(holders[id]) != judge.FloorBoxes || !judge.Whole(holders[id]) {

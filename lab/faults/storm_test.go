@@ -68,7 +68,7 @@ func (tr *trial) storm(length time.Duration) {
 			tr.revive(b)
 		case n < 18 && tr.state(b) == "" && mayDamage(b):
 			holders := tr.audit.holders()
-			held := slices.DeleteFunc(shuffled(random, tr.live()), func(w saved) bool { return !slices.Contains(holders[w.id], b.Name) })
+			held := slices.DeleteFunc(shuffled(random, tr.liveFiles()), func(w saved) bool { return !slices.Contains(holders[w.id], b.Name) })
 			tr.corrupt(b, held[:min(len(held), 3)]...)
 		case n < 21:
 			tr.revive(tr.Boxes...)

@@ -51,12 +51,14 @@ type trial struct {
 	clients atomic.Int64
 	// writeTransport is nil for net/http's own.
 	transport, writeTransport http.RoundTripper
+	hasSmallParts             bool
 
 	mu     sync.Mutex
 	record judge.Record
 	bodies map[string][]body // by name, in the order sent
 	saved  []saved           // the publishes that were acknowledged
 	unread []saved           // more of them, which the load must not read
+	parts  map[int][]part    // of each large write
 	down   map[*harness.Box]string
 	// stalls are the times for which the test itself could not run, which tell a busy machine from a slow box.
 	stalls     []judge.Span
@@ -67,6 +69,14 @@ type trial struct {
 func begin(t *testing.T, sites, boxes int, flags ...string) *trial {
 	t.Parallel()
 	return newTrial(t, sites, boxes, flags...).watch()
+}
+
+// beginWithSmallParts is begin for boxes that keep any version of over harness.SmallFileBytes as parts.
+func beginWithSmallParts(t *testing.T, sites, boxes int, flags ...string) *trial {
+	t.Parallel()
+	tr := newTrialOf(t, harness.SmallPartsBinary(t), sites, boxes, flags...)
+	tr.hasSmallParts = true
+	return tr.watch()
 }
 
 // watch has a new trial audited, and judged in the end.
@@ -84,10 +94,15 @@ func (tr *trial) watch() *trial {
 
 // newTrial starts a network that nobody watches or judges.
 func newTrial(t *testing.T, sites, boxes int, flags ...string) *trial {
+	return newTrialOf(t, harness.Binary(t), sites, boxes, flags...)
+}
+
+func newTrialOf(t *testing.T, binary string, sites, boxes int, flags ...string) *trial {
 	name := fnv.New64a()
 	name.Write([]byte(t.Name()))
 	tr := &trial{t: t, seed: *seed ^ name.Sum64(), bodies: map[string][]body{}, down: map[*harness.Box]string{}, backups: map[*harness.Box]string{}}
-	tr.Network = harness.Start(t, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
+	tr.parts = map[int][]part{}
+	tr.Network = harness.StartOf(t, binary, sites, boxes, append([]string{"--idle-after", "10s"}, flags...)...)
 	tr.record.Routed = tr.Routed
 	tr.began = time.Now()
 	tr.random = rand.New(rand.NewPCG(tr.seed, 0))
@@ -175,7 +190,9 @@ func (tr *trial) conclude() {
 	counts := map[string]int{"violations": len(verdict.Violations), "seconds": int(tr.now().Seconds()),
 		"reads": len(tr.record.Reads) + len(tr.record.Visits), "deploys_and_rollbacks": len(tr.record.Orders), "writes": len(tr.record.Writes), "stalls": len(tr.stalls), "clock_jumps": tr.clockJumps}
 	for _, w := range tr.record.Writes {
-		if w.Acknowledged() {
+		if w.PartOf != 0 {
+			counts["parts"]++
+		} else if w.Acknowledged() {
 			counts[strings.TrimSuffix("acknowledged_"+w.Door, "_")]++
 		}
 	}

@@ -2,10 +2,8 @@ package harness
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -61,27 +59,14 @@ func (b *Box) Credentials() string { return b.Argv[slices.Index(b.Argv, "--crede
 // To1970 is what SetClock takes for a clock that has lost its battery.
 func To1970() time.Duration { return time.Until(time.Unix(3600, 0)) }
 
-// writeClockOverlay writes the overlay's files in dir, and returns the path to give to go build.
-func writeClockOverlay(dir string) (string, error) {
-	out, err := exec.Command("go", "env", "GOROOT", "GOMOD").Output()
-	if err != nil {
-		return "", err
-	}
-	root, module, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
-	clock := filepath.Join(root, "src", "time", "time.go")
+func skewClocks(goroot, module string) (map[string]string, error) {
+	clock := filepath.Join(goroot, "src", "time", "time.go")
 	source, err := os.ReadFile(clock)
 	if err != nil || !strings.Contains(string(source), readsClock) {
-		return "", errors.Join(err, errors.New("this release of Go reads the clock in a way that the overlay doesn't know"))
+		return nil, errors.Join(err, errors.New("this release of Go reads the clock in a way that the overlay doesn't know"))
 	}
-	replace := map[string]string{}
-	for path, text := range map[string]string{
+	return map[string]string{
 		clock: strings.Replace(string(source), readsClock, skewsClock, 1),
-		filepath.Join(filepath.Dir(module), "cmd", "tidewater", "wrong_clock.go"): mapsClock,
-	} {
-		replace[path] = filepath.Join(dir, filepath.Base(path))
-		err = errors.Join(err, os.WriteFile(replace[path], []byte(text), 0o644))
-	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
-	path := filepath.Join(dir, "overlay.json")
-	return path, errors.Join(err, os.WriteFile(path, overlay, 0o644))
+		filepath.Join(module, "cmd", "tidewater", "wrong_clock.go"): mapsClock,
+	}, nil
 }

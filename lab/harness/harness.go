@@ -9,7 +9,6 @@ package harness
 
 import (
 	"context"
-	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -69,15 +68,8 @@ func build() (err error) {
 		return err
 	}
 	built.path = filepath.Join(built.dir, "tidewater")
-	var overlay string
-	if built.withClocks {
-		overlay, err = writeClockOverlay(built.dir)
-		if err != nil {
-			return err
-		}
-	}
-	if out, err := exec.Command("go", "build", "-overlay="+overlay, "-o", built.path, "harborline.example/tidewater/cmd/tidewater").CombinedOutput(); err != nil {
-		return fmt.Errorf("building tidewater: %v\n%s", err, out)
+	if err := buildAt(built.path); err != nil {
+		return err
 	}
 	// go test reuses a result until a file that the test looked at changes, so look at them all.
 	module, err := exec.Command("go", "env", "GOMOD").Output()

@@ -44,7 +44,13 @@ type Network struct {
 // Start runs an empty network until the end of the test.
 func Start(t testing.TB, sites, boxes int, flags ...string) *Network {
 	t.Helper()
-	return StartDev(t, append([]string{"--empty", "--sites", strconv.Itoa(sites), "--boxes", strconv.Itoa(boxes)}, flags...)...)
+	return StartOf(t, Binary(t), sites, boxes, flags...)
+}
+
+// StartOf is Start for another build of the program.
+func StartOf(t testing.TB, binary string, sites, boxes int, flags ...string) *Network {
+	t.Helper()
+	return StartDevOf(t, binary, append([]string{"--empty", "--sites", strconv.Itoa(sites), "--boxes", strconv.Itoa(boxes)}, flags...)...)
 }
 
 // StartDev runs `tidewater dev` with these flags, in a new directory, until the end of the test.

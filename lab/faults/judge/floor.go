@@ -10,7 +10,7 @@ const witnessLag = 20 * time.Second
 
 // floor follows a version from its acknowledgement until its release.
 func (j *judge) floor(w *Write) {
-	if w.Kind != Put || !w.Acknowledged() {
+	if w.Kind != Put || !w.Acknowledged() || j.parts[w] != nil {
 		return
 	}
 	held := j.holdings[w]
@@ -49,6 +49,7 @@ type spare struct {
 
 // findSpares finds the uploads that were no release's file, though they had its bytes. A deploy uploads a file again
 // when a try fails, and the first is collected in time. A spare is gone at the end, and another upload of the write has a whole floor.
+// So does a box with a part, which is judged as its version's release begins.
 func (j *judge) findSpares() {
 	j.spares = map[string]bool{}
 	j.spareOn = map[spare]bool{}
@@ -57,7 +58,9 @@ func (j *judge) findSpares() {
 	uploadLeft := map[string][]string{}
 	writeLeft := map[int]bool{}
 	for _, c := range j.Changes {
-		last[place{c.Upload, c.Box}] = c
+		if w := &j.Writes[c.Write-1]; w.PartOf == 0 || c.At < j.releasedAt(w.Version) {
+			last[place{c.Upload, c.Box}] = c
+		}
 	}
 	for _, c := range last {
 		if c.Came {
@@ -66,7 +69,9 @@ func (j *judge) findSpares() {
 		}
 	}
 	for _, c := range last {
-		if isApp(j.Writes[c.Write-1].Name) && writeLeft[c.Write] && uploadLeft[c.Upload] == nil {
+		w := &j.Writes[c.Write-1]
+		isSpare := isApp(w.Name) && uploadLeft[c.Upload] == nil || w.PartOf != 0 && !Whole(uploadLeft[c.Upload])
+		if isSpare && writeLeft[c.Write] {
 			j.spares[c.Upload] = true
 			j.spareOn[spare{c.Write, c.Box}] = true
 		}

@@ -58,7 +58,8 @@ type judge struct {
 	Verdict
 	writes   map[string][]*Write // by name
 	holdings map[*Write][]Holding
-	boxes    map[string]bool // that were read from
+	parts    map[*Write][]*Write // of each large write
+	boxes    map[string]bool     // that were read from
 	// released is when the first release of a version that may have taken effect began.
 	released map[uint64]time.Duration
 	// spares and spareOn are the result of findSpares.
@@ -76,6 +77,9 @@ func Judge(r Record) Verdict {
 		writes: map[string][]*Write{}, holdings: map[*Write][]Holding{}, boxes: map[string]bool{}, released: map[uint64]time.Duration{}}
 	for i := range r.Writes {
 		w := &r.Writes[i]
+		if w.PartOf != 0 {
+			continue
+		}
 		j.writes[w.Name] = append(j.writes[w.Name], w)
 		if w.Kind == Release && !w.Refused() {
 			j.released[w.Target] = min(j.releasedAt(w.Target), w.From)
@@ -91,6 +95,7 @@ func Judge(r Record) Verdict {
 		j.boxes[r.Reads[i].Box] = true
 		j.exact(&r.Reads[i])
 	}
+	j.findParts()
 	j.findSpares()
 	j.findRepeats()
 	j.findCookieReads()

@@ -173,6 +173,9 @@ func (j *judge) confirmed(r *Read) {
 // copyWithin reports whether a box could reach a floor copy throughout. A release is no excuse for an older version,
 // unless it was of one that had been replaced, and there is a fault to hide the newer.
 func (j *judge) copyWithin(box string, w *Write, during Span) bool {
+	if parts := j.parts[w]; parts != nil {
+		return !slices.ContainsFunc(parts, func(part *Write) bool { return !j.copyWithin(box, part, during) })
+	}
 	olderWillDo := j.releasedAt(w.Version) <= during.To && !j.calm(during) && j.mayBeReleasedAsOlder(w, during.To)
 	reachable := func(h Holding, at time.Duration) bool {
 		released := !h.Destroyed && h.Possible.To >= j.releasedAt(w.Version) && !olderWillDo && !j.mayHaveMoved(w, h)

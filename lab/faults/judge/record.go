@@ -56,7 +56,10 @@ type Write struct {
 	IfMatch  uint64 `json:",omitempty"`
 	IfAbsent bool   `json:",omitempty"`
 	Target   uint64 `json:",omitempty"` // of a release
-	Door     string `json:",omitempty"` // "s3" or "multipart", or empty for HTTP
+	Door     string `json:",omitempty"` // "s3", "multipart" or "unsized", or empty for HTTP
+	// PartOf is set if this is no request, but a part of the large write with that number. The judge
+	// gives it that one's outcome.
+	PartOf int `json:",omitempty"`
 	// Expires is set if its bucket releases it ExpireAfter later.
 	Expires bool `json:",omitempty"`
 	// Status is zero if there was no answer. Unsent is set if there was not even a connection, or a multipart upload was never completed.

@@ -15,7 +15,7 @@ func (j *judge) findRepeats() {
 	all := map[*Write]map[string]upload{}
 	for _, c := range j.Changes {
 		w := &j.Writes[c.Write-1]
-		if !isApp(w.Name) || j.spares[c.Upload] {
+		if !isApp(w.Name) && w.PartOf == 0 || j.spares[c.Upload] {
 			continue
 		}
 		if all[w] == nil {

@@ -12,7 +12,7 @@ func (j *judge) order() {
 	for i := range j.Writes {
 		w := &j.Writes[i]
 		j.require(Exact, w.Flaw == "", w.From, "%v had a flaw: %s", w, w.Flaw)
-		if w.Version != 0 && !w.Refused() {
+		if w.Version != 0 && !w.Refused() && w.PartOf == 0 {
 			numbered = append(numbered, w)
 		}
 	}
