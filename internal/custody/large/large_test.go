@@ -53,7 +53,7 @@ func (n *network) Lookup(object.Version) (object.Record, bool) { return object.R
 func (n *network) Staging(_ string, id object.StagingID) (object.Staging, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return object.Staging{}, time.Since(n.touched[id]) < requestLease
+	return object.Staging{Name: "films/match", Kind: object.StagingPut}, time.Since(n.touched[id]) < requestLease
 }
 
 func (n *network) OpenStaging(_ context.Context, st object.Staging) error {

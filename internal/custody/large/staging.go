@@ -22,8 +22,8 @@ const (
 	retryPause = time.Second
 	// abortPatience is how long a refusal waits for its parts to be erased, so that a retry finds the room.
 	abortPatience = 2 * time.Second
-	// abortTime is how long the box goes on asking for that. A lease stands still without a leader.
-	abortTime = 2 * time.Hour
+	// abortTime is how long the box goes on asking for that, before it leaves it to the lease.
+	abortTime = 10 * time.Minute
 )
 
 // A staging implements api.Staging.
@@ -83,14 +83,17 @@ func (s *staging) renew() error {
 
 // isOpen is false without an error only on the latest word.
 func (s *staging) isOpen(ctx context.Context) (bool, error) {
-	if _, isOpen := s.cfg.Ledger.Staging(s.terms.Name.Bucket(), s.terms.ID); isOpen {
+	isKnown := func() bool {
+		found, isOpen := s.cfg.Ledger.Staging(s.terms.Name.Bucket(), s.terms.ID)
+		return isOpen && found.Name == s.terms.Name && found.Kind == s.terms.Kind
+	}
+	if isKnown() {
 		return true, nil
 	}
 	if err := s.cfg.Ledger.CatchUp(ctx); err != nil {
 		return false, err
 	}
-	_, isOpen := s.cfg.Ledger.Staging(s.terms.Name.Bucket(), s.terms.ID)
-	return isOpen, nil
+	return isKnown(), nil
 }
 
 // partAt describes one try at saving a part. Each has a label of its own, or one that commits late

@@ -89,7 +89,11 @@ func (c *call) putPart() error {
 
 func (c *call) abortUpload() error {
 	neverPublished := func(plan *parts.Plan, _ map[int]parts.Part) error { return c.dispelDoubt(plan) }
-	return c.noContent(c.Parts.Finish(c.name, c.query.Get("uploadId"), neverPublished))
+	err := c.Parts.Finish(c.name, c.query.Get("uploadId"), neverPublished)
+	if err != nil && fault.Of(err).Status == http.StatusNotFound {
+		c.Parts.AbandonUnknown(c.name, c.query.Get("uploadId"))
+	}
+	return c.noContent(err)
 }
 
 func (c *call) listParts() error {

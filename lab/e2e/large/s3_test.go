@@ -123,6 +123,15 @@ func TestPiecesThatGotFloorsGoWithAnAbortOrAreJoinedIntoOneFile(t *testing.T) {
 	harness.Must(t, err)
 	harness.Must(t, joined.complete(1, clip))
 	n.expectOnly(pieceBytes)
+
+	forgotten := n.beginMultipart(clip)
+	forgotten.send(0, 4)
+	n.Boxes[0].Kill()
+	harness.Must(t, os.RemoveAll(filepath.Join(n.Boxes[0].DataDir, "parts")))
+	n.Boxes[0].Start()
+	n.Boxes[0].AwaitReady()
+	forgotten.AbortMultipartUpload(t.Context(), &s3.AbortMultipartUploadInput{Bucket: forgotten.Bucket, Key: forgotten.Key, UploadId: forgotten.UploadId})
+	n.expectOnly(pieceBytes)
 	whole, _ := io.ReadAll(clip.section(0, pieceBytes))
 	harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "films/match", Bytes: whole}))
 }

@@ -144,6 +144,11 @@ func (s *Store) endIfGivenUp(name object.Name, id string, err error) error {
 	return errNoSuchUpload()
 }
 
+// AbandonUnknown frees the floors of an upload that this box doesn't have, as after the loss of its disk.
+func (s *Store) AbandonUnknown(name object.Name, id string) {
+	s.stager.Hold(name, object.StagingID(id), stagingLease).Abandon()
+}
+
 func abandon(staging api.Staging) {
 	if staging != nil {
 		staging.Abandon()
