@@ -21,6 +21,11 @@ func (c Census) BelowFloor(ctx context.Context, versions []object.Version) map[o
 	return c.ask(ctx, versions, c.Files.BelowFloor)
 }
 
+// BelowFloorOfMany implements api.Census.
+func (c Census) BelowFloorOfMany(ctx context.Context, versions []object.Version) map[object.Version]bool {
+	return c.ask(ctx, versions, c.Files.BelowFloorOfMany)
+}
+
 // Unreachable implements api.Census.
 func (c Census) Unreachable(ctx context.Context, versions []object.Version) map[object.Version]bool {
 	return c.ask(ctx, versions, c.Files.Unreachable)
