@@ -55,6 +55,8 @@ const (
 	switchCost = 2 * time.Millisecond
 	// referrerCost puts a box that has pointed elsewhere behind those that it pointed to.
 	referrerCost = 200 * time.Millisecond
+	// After maxStartDetours requests for a start, such a box comes first instead.
+	maxStartDetours = 6
 )
 
 // patience is how long a request of this priority may be overtaken by more urgent ones. It is
@@ -218,7 +220,9 @@ func (c *chooser) chooseAmong(j *job, isAllowed func(Source) bool) (best Source,
 			if s.Answered {
 				wait -= stalledAfter // which is what it costs to find out that another doesn't
 			}
-			if s.Role == NoReferral {
+			if s.Role == NoReferral && j.priority == Start && len(j.attempts) >= maxStartDetours {
+				wait -= referrerCost
+			} else if s.Role == NoReferral {
 				wait += referrerCost
 			} else if s.Box != c.last {
 				wait += switchCost

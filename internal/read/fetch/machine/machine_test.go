@@ -385,3 +385,17 @@ func TestABoxThatIsLateItselfWaitsLongerBeforeItProbesOrHedges(t *testing.T) {
 	s.after(400 * ms).then()
 	s.after(40*ms).then("ask far for 0", "doubt near")
 }
+
+func TestAStartThatKeepsBeingPointedElsewhereSoonInsists(t *testing.T) {
+	s := play(t, near)
+	s.want("ann", Start, 0).then("ask near for 0")
+	asked := near
+	for i := range maxStartDetours {
+		next := Source{Box: roster.Box(fmt.Sprint("other", i)), Site: "elsewhere", Role: Referred, RTT: far.RTT}
+		s.refuse(asked.Box, 0, Crowded, next)
+		asked = s.Flush(s.now).Asks[0].To
+	}
+	if asked.Box != "near" || asked.Role != NoReferral {
+		t.Errorf("it went on to %+v", asked)
+	}
+}
