@@ -12,7 +12,10 @@ import (
 )
 
 // A quiet box runs its goroutines on one thread. With more, each hand-over between two goroutines wakes another thread, which
-// finds nothing to do. No timer watches for a surge, since that would wake the box too: the work itself does, through NoteWork.
+// finds nothing to do. No ticker watches for a surge, since that would wake the box too: the work itself does, through NoteWork.
+//
+// But sockets that are ready join a queue which a busy thread looks at only once in 61 turns. So a surge of other work can
+// keep every socket from being read, and itself from being noticed. Timers still fire then, and one is set for when the looks stop.
 
 const (
 	// A process gets all its threads at once if it has used over surgeShare of a core for surgeWindow. So it does if
@@ -21,6 +24,9 @@ const (
 	surgeShare   = 0.8
 	starvedShare = 0.25
 	surgeQueue   = 64
+	// It gets them too if no look has come for lookOverdue, and goroutines are ready both then and recheckAfter later.
+	lookOverdue  = surgeWindow + recheckAfter
+	recheckAfter = 5 * time.Millisecond
 	// Every reviewEvery, it gets them if its demand was over busyDemand, and goes back to one if that was under calmDemand.
 	reviewEvery = time.Second
 	busyDemand  = 0.7
@@ -63,6 +69,9 @@ type governor struct {
 	atLook, atReview load
 	// widenedAt keeps a surge from being taken for calm by a review that comes just as it begins.
 	widenedAt time.Time
+	// overdue runs missLook. wasBusy is set if that has found goroutines ready since the last look.
+	overdue *time.Timer
+	wasBusy bool
 }
 
 // running is the process's governor, or nil. There is one, as there is one GOMAXPROCS.
@@ -123,6 +132,30 @@ func (g *governor) look(at time.Time) {
 		g.widenLocked(at)
 	}
 	g.atLook = now
+	g.wasBusy = false
+	g.expectLookLocked(lookOverdue)
+}
+
+func (g *governor) expectLookLocked(within time.Duration) {
+	if g.overdue == nil {
+		g.overdue = time.AfterFunc(within, g.missLook)
+	} else {
+		g.overdue.Reset(within)
+	}
+}
+
+// missLook tells a process that has had nothing to read from one that has had no time to.
+func (g *governor) missLook() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case !g.isNarrow || g.countReady() == 0:
+	case g.wasBusy:
+		g.widenLocked(time.Now())
+	default:
+		g.wasBusy = true
+		g.expectLookLocked(recheckAfter)
+	}
 }
 
 func (g *governor) review(now load) {
