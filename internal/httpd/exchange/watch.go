@@ -68,14 +68,16 @@ func (x *Exchange) Err() error {
 
 // Value answers admission.Unread, once for each request. It may be asked long after the request was
 // read, as of one that was held through a cut. That time was not spent in the socket, and hundreds
-// of such reads would pass for a flood. It also answers api.TryKey, api.HandshakeKey and
-// admission.Left, so every door knows them.
+// of such reads would pass for a flood. It also answers the other keys of api and
+// admission, so every door knows them.
 func (x *Exchange) Value(key any) any {
 	switch key {
 	case api.TryKey{}:
 		return int(x.try)
 	case api.HandshakeKey{}:
 		return x.conn.Handshaking()
+	case admission.Sending{}:
+		return x.sending()
 	case admission.Left{}:
 		return x.dropIfLeft()
 	}
@@ -86,6 +88,15 @@ func (x *Exchange) Value(key any) any {
 		return nil
 	}
 	return x.context().Value(key) // by which a derived context needs no goroutine
+}
+
+// sending is nil if the kernel does that, or if the request is not just a read of an object.
+func (x *Exchange) sending() any {
+	sender, isCostly := x.stream.(interface{ Sending() context.Context })
+	if !isCostly || !x.isDirect {
+		return nil
+	}
+	return sender.Sending()
 }
 
 // dropIfLeft ends the context of a read whose client has left, ahead of the next poll.

@@ -187,6 +187,9 @@ func (s *stream) readFields(from *bufio.Reader, length int64, into *fieldlist.Li
 
 func (s *stream) SetReadDeadline(t time.Time) error { return s.quic.SetReadDeadline(t) }
 
+// Sending is for admission.Sending.
+func (s *stream) Sending() context.Context { return s.quic.Context() }
+
 // WillWait has nothing to do, since each stream has a goroutine.
 func (s *stream) WillWait() {}
 

@@ -65,7 +65,7 @@ type Placement interface {
 // Admission keeps the reads that are under way to what the box can finish.
 type Admission interface {
 	Enter(ctx context.Context, bytes int64) error
-	Leave()
+	LeaveOnceSent(ctx context.Context)
 	Limited() bool
 }
 

@@ -90,7 +90,7 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	if err := f.Admission.Enter(ctx, span.Length); err != nil {
 		return buffer.Bytes{}, "", nil, err
 	}
-	defer f.Admission.Leave()
+	defer f.Admission.LeaveOnceSent(ctx)
 	s := f.newStream(ctx, rec, span, true)
 	s.from = f.describe(nil, want.Also, machine.Holder)
 	s.late = want.Late
