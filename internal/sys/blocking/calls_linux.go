@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"syscall"
 	"unsafe"
+
+	"harborline.example/tidewater/internal/sys/tune"
 )
 
 const canHandOver = true
@@ -34,6 +36,7 @@ func call(op string, number uintptr, file *os.File, p []byte, offset int64) (n i
 		})
 	}
 	runtime.KeepAlive(p)
+	tune.NoteWork() // what follows a sync may be long, and no socket have been read since before it
 	switch {
 	case err != nil: // Control fails for no other reason
 		return 0, &os.PathError{Op: op, Path: file.Name(), Err: os.ErrClosed}

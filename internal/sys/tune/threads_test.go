@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -20,6 +21,7 @@ func newProcess() *process {
 	p := &process{now: load{at: time.Unix(1000, 0)}, threads: allThreads}
 	p.most = allThreads
 	p.atReview = p.now
+	p.overdue = time.NewTimer(time.Hour) // which runs nothing
 	p.cpuTime = func() time.Duration { return p.now.cpu }
 	p.setThreads = func(n int) int {
 		p.threads = n
@@ -99,5 +101,35 @@ func TestGoroutinesThatWaitForAThreadAreMeasuredAsQueued(t *testing.T) {
 	workers.Wait()
 	if demand := measureLoad().demand(before); demand < 2 {
 		t.Errorf("200 goroutines on one thread make a demand of %.2f", demand)
+	}
+}
+
+func TestAProcessThatHasNoTimeToLookGetsAllThreadsAndOneThatHasNothingToReadDoesNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		busyFor time.Duration
+		want    int
+	}{
+		"idle":             {busyFor: 0, want: 1},
+		"busy for a while": {busyFor: lookOverdue + recheckAfter/2, want: 1},
+		"kept from it":     {busyFor: time.Second, want: allThreads},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newProcess()
+			p.run(2*reviewEvery, 0.1, 0)
+			began := time.Now()
+			p.countReady = func() uint64 {
+				if time.Since(began) < c.busyFor {
+					return 1
+				}
+				return 0
+			}
+			p.overdue = nil
+			p.look(p.now.at)
+			time.Sleep(lookOverdue + recheckAfter)
+			synctest.Wait()
+			if p.threads != c.want {
+				t.Errorf("%s, it has %d threads", name, p.threads)
+			}
+		})
 	}
 }
