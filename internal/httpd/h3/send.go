@@ -71,7 +71,7 @@ func (s *stream) Send(head *exchange.Head, body []byte, isLast bool) error {
 	s.sending.Lock()
 	defer s.sending.Unlock()
 	s.isAnswered = true
-	err := s.sendFrames(head, body)
+	err := s.sendFrames(head, body, isLast)
 	if err != nil || !isLast {
 		return err
 	}
@@ -84,12 +84,12 @@ func (s *stream) Inform(status int) {
 	s.sending.Lock()
 	defer s.sending.Unlock()
 	if !s.isAnswered {
-		_ = s.sendFrames(&exchange.Head{Status: status}, nil) // the answer's own send will fail too
+		_ = s.sendFrames(&exchange.Head{Status: status}, nil, false) // the answer's own send will fail too
 	}
 }
 
 // sendFrames sends a head unless that is nil, and a frame of data unless that is empty. A failure may leave half of one, so it ends the stream.
-func (s *stream) sendFrames(head *exchange.Head, body []byte) (err error) {
+func (s *stream) sendFrames(head *exchange.Head, body []byte, isLast bool) (err error) {
 	if head == nil && len(body) == 0 {
 		return nil
 	}
@@ -104,12 +104,12 @@ func (s *stream) sendFrames(head *exchange.Head, body []byte) (err error) {
 	slot.AwaitClient(heldBytes)
 	defer slot.WaitsForBox(true)
 	defer slot.Resume(heldBytes)
-	err = s.write(first.Data)
+	err = s.write(first.Data, isLast && len(rest) == 0)
 	for len(rest) > 0 && err == nil {
 		piece := rest[:min(len(rest), pieceBytes)]
 		rest = rest[len(piece):]
 		slot.AskedForMore()
-		err = s.write(piece)
+		err = s.write(piece, isLast && len(rest) == 0)
 	}
 	if err != nil {
 		abort(s.quic, codeInternal)
@@ -137,11 +137,12 @@ func join(head *exchange.Head, body []byte) (first buffer.Bytes, rest []byte) {
 	return first, body[len(start):]
 }
 
-// write leaves a piece in quic-go's queue if that is short. A small answer and its end then go in one system call, with no hand-over.
+// write copies an answer's last piece to quic-go's queue, if that is short. It and the stream's end then go in one system call, with no hand-over.
 // Otherwise it returns when all but the last packet has been sent, and gives up on a client that takes too long over that.
-func (s *stream) write(piece []byte) error {
+func (s *stream) write(piece []byte, isLast bool) error {
 	c := s.conn
-	if c.reckon(progress{givenBytes: len(piece)}) <= queuedBytes && s.quic.TryWriteAll(piece) == nil {
+	unsentBytes := c.reckon(progress{givenBytes: len(piece)})
+	if isLast && unsentBytes <= queuedBytes && s.quic.TryWriteAll(piece) == nil {
 		c.slot.Moved(len(piece))
 		return nil
 	}
