@@ -50,6 +50,8 @@ Those who failed had all asked in the first 0.3 s. There were three causes.
 In three runs of all 24 attacks in four lanes, no rider failed. `TLS reads that wait` had 905 to 1,285 ms, and the others 529 at most. The highest peak was 256 MB of 300.
 Giving the last in line its turn only if it had come after the burst, and not at its end, changed nothing: 488 to 1,129 ms against 600 to 1,484, in six runs each.
 
+A later profile of that attack found nothing to take out: the key exchange 41%, the rest of TLS 27%, the collector 11%, the requests 15%, and the line 3%. The margin is as it was.
+
 | only reasoned about | why not |
 | --- | --- |
 | A line for each shape of ClientHello | It would pass the test, whose strangers happen to offer other protocols than its riders. A real stranger copies a browser's. |

@@ -38,11 +38,25 @@ A starved box uses little CPU, so the length of the run queue counts too.
 **The prototypes had seemed to lose a third flat out. That could not be repeated.** Reads for each second of CPU, over nginx's, were 1.02 for 3984dbec, 1.04 with the prototype of threads,
 and 1.10 with the other four. Single runs of each went from 0.8 to 1.3, so it was probably noise; all five were not played together again. This build gave 0.98, and the one before it 1.00.
 
-## An open stall
+## A stall
 
-A box answered 1,000 hits a second for 7 s while a release of 20,000 files was deployed, three times. Its slowest hit took 35, 223 and 85 ms, and with its threads fixed at two, 26, 78 and 38.
-The cause was not traced. The suspect is a collection that begins on one thread, since `GOMAXPROCS` can't change until that ends. Making the change on a goroutine of its own
-did not help (155, 302 and 65 ms), and was not kept. The next thing to try is to take all threads before a collection is due.
+A box answered 1,000 hits a second for 7 s while a release of 20,000 files was deployed. Its slowest hit took up to 300 ms, and with its threads fixed at two, up to 80.
+
+**The suspect was wrong.** It was a collection that begins on one thread, since `GOMAXPROCS` can't change until that ends. Making the change on a goroutine of its own had not helped.
+An execution trace showed collections of 12 to 20 ms, all on two threads. The stall was 490 ms in which the box stayed on one, while goroutines were ready for up to 130 ms.
+
+The deploy's checks of floor copies hand work from one goroutine to the next. Go runs such a chain as one turn, and takes from the queue of ready sockets once in 61 turns.
+So reads were rare, and they are what looks for a surge. When one did look, the box was short of the share or the queue that would count, since five others had the same cores.
+
+Timers fire between any two goroutines. So each look now puts off a timer by 15 ms. If that fires, and goroutines are ready both then and 5 ms later, the box takes all its threads.
+An idle box pays a wake-up after each spell of work, and a busy one next to none. That cost was not measured.
+
+| five deploys each, six boxes on four cores, one build after the other | each one's p99, ms | its slowest hit |
+| --- | --- | --- |
+| before | 269, 183, 87, 216, 160 | 320, 223, 126, 251, 252 |
+| with the timer | 57, 55, 49, 95, 136 | 96, 91, 131, 155, 191 |
+
+A sync's end looks too, since work may follow one with no socket read. That was added after these runs.
 
 ## The monitor's slack
 
