@@ -57,7 +57,7 @@ func (l *lister) walk(prefix string, folders []string) error {
 		if isHidden(key) && !foreign.MayGuard(key) {
 			continue
 		}
-		e, err := l.resolve(key, path.Join(within, child.Name()), child.Type() == fs.ModeSymlink)
+		e, err := l.resolve(key, path.Join(within, child.Name()), child)
 		switch {
 		case err != nil:
 		case !e.info.IsDir():
@@ -76,19 +76,21 @@ func (l *lister) walk(prefix string, folders []string) error {
 }
 
 // resolve follows a link, however it is spelt, if it ends inside the folder.
-func (l *lister) resolve(key, at string, isLink bool) (entry, error) {
-	if isLink {
-		target, err := filepath.EvalSymlinks(filepath.Join(l.top, at))
-		if err != nil {
-			return entry{}, fmt.Errorf("%s is a link that leads nowhere: %w", key, err)
-		}
-		at, err = filepath.Rel(l.top, target)
-		if err != nil || !filepath.IsLocal(at) {
-			return entry{}, fmt.Errorf("%s is a link to %s, outside the folder; copy that in if it is meant to be served", key, target)
-		}
+func (l *lister) resolve(key, at string, child fs.DirEntry) (entry, error) {
+	if child.Type() != fs.ModeSymlink {
+		info, err := child.Info() // which, unlike Stat, doesn't open each folder on the way again
+		return entry{path: at, info: info}, err
+	}
+	target, err := filepath.EvalSymlinks(filepath.Join(l.top, at))
+	if err != nil {
+		return entry{}, fmt.Errorf("%s is a link that leads nowhere: %w", key, err)
+	}
+	at, err = filepath.Rel(l.top, target)
+	if err != nil || !filepath.IsLocal(at) {
+		return entry{}, fmt.Errorf("%s is a link to %s, outside the folder; copy that in if it is meant to be served", key, target)
 	}
 	info, err := l.folder.Stat(at)
-	if err == nil && isLink && info.IsDir() {
+	if err == nil && info.IsDir() {
 		l.linkedFolders++
 	}
 	return entry{path: filepath.ToSlash(at), info: info}, err
