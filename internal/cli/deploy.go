@@ -166,6 +166,9 @@ func errNoRelease(kind string) error {
 
 // afterOffer ends a deploy at its last offer, which has made the release unless there is an error.
 func (d *deployment) afterOffer(ctx context.Context, err error) error {
+	if err == nil && d.inDoubt.Load() && d.uploadID != "" { // the release may be of an earlier offer
+		d.formerUploads = append(d.formerUploads, d.uploadID)
+	}
 	if err == nil {
 		d.abortAll(ctx, d.formerUploads)
 	} else if !d.inDoubt.Load() && !isTransient(err) {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	// A request has requestTime, which outlasts a box's own limits, and more for a body at slowestBytesPerS.
 	requestTime      = 45 * time.Second
 	slowestBytesPerS = 50 << 10
+	// longestRequest is several times what a rollback that changes a million files takes.
+	longestRequest = 20 * time.Minute
 	// A request that is safe to repeat is repeated for retryTime, which covers an election. That begins again
 	// whenever another succeeds, since a box behind a thin link takes only a few at a time.
 	retryTime  = 20 * time.Second
@@ -32,6 +35,9 @@ const (
 func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
 	isOrder := method == http.MethodPost && !strings.HasPrefix(at.Path, uploadsPath) // readers see nothing of an upload
 	header.Set("Authorization", "Bearer "+d.token)
+	if method == http.MethodPost {
+		header.Set("Prefer", "processing")
+	}
 	began := time.Now()
 	othersTaken := d.taken.Load()
 	refusedAll := true // so far, no box has even taken a connection
@@ -70,7 +76,7 @@ func (d *deployment) send(ctx context.Context, method string, at url.URL, header
 }
 
 func (d *deployment) sendTo(ctx context.Context, method, url string, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(body.Size()/slowestBytesPerS)*time.Second)
+	ctx, cancel := whileHeard(ctx, requestTime+time.Duration(body.Size()/slowestBytesPerS)*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
@@ -94,6 +100,23 @@ func (d *deployment) sendTo(ctx context.Context, method, url string, header http
 		return nil
 	}
 	return json.NewDecoder(resp.Body).Decode(answer)
+}
+
+// whileHeard gives a request's context. That ends after some patience, or requestTime after a box's last 102, or after longestRequest.
+func whileHeard(ctx context.Context, patience time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	began := time.Now()
+	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		if time.Since(began) < longestRequest {
+			silence.Reset(requestTime)
+		}
+		return nil
+	}})
+	return ctx, func() {
+		silence.Stop()
+		cancel(nil)
+	}
 }
 
 // mayHaveActed reports whether a request that was sent so many times may have taken effect, or may yet, without an answer that says so.

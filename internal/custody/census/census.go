@@ -27,6 +27,8 @@ const (
 	roundTimeout = 5 * time.Second
 	// versionsPerQuestion keeps a question to some milliseconds of a holder's time, if it only looks at each file.
 	versionsPerQuestion = 2000
+	// fewVersions are looked at in a millisecond or two, so such a question waits for no other.
+	fewVersions = 64
 	// maxCalls bounds what one census has in flight.
 	maxCalls = 256
 
@@ -60,11 +62,15 @@ type Config struct {
 }
 
 // A Census counts copies for its own box, and answers for that box's floor. It implements api.Census.
-type Census struct{ cfg Config }
+type Census struct {
+	cfg Config
+	// lookTurn has an element while a question that needs no reading is answered. A large deploy asks dozens at once, which would take every core from readers.
+	lookTurn chan struct{}
+}
 
 // New makes a Census. Call it before the network runs.
 func New(cfg Config) *Census {
-	c := &Census{cfg: cfg}
+	c := &Census{cfg: cfg, lookTurn: make(chan struct{}, 1)}
 	wire.Handle(cfg.Net, peer.KindCensus, c.answer)
 	wire.Handle(cfg.Net, peer.KindCensusByRecord, c.answerByRecord)
 	return c
@@ -276,6 +282,14 @@ func (c *Census) answer(ctx context.Context, from roster.Member, versions []obje
 	err := c.cfg.Ledger.Await(waiting, newest)
 	if err != nil {
 		return nil, fmt.Errorf("census from %s: wait for version %d: %w", from.Box, newest, err)
+	}
+	if versions[0] != hashThem && len(versions) > fewVersions {
+		select {
+		case c.lookTurn <- struct{}{}:
+			defer func() { <-c.lookTurn }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	has := make([]bool, len(versions))
 	for i, v := range versions {

@@ -158,11 +158,10 @@ func patience(prefer string) time.Duration {
 
 // takesInterims reports whether the client has asked for 102s, which many proxies take for the answer itself.
 // A HEAD gets none even so. Its answer has no body, so such a proxy would reuse the connection, and give the real answer to another client.
-func (a *ask) takesInterims() bool {
-	if a.head {
-		return false
-	}
-	for preference := range strings.SplitSeq(a.prefer, ",") {
+func (a *ask) takesInterims() bool { return !a.head && prefersInterims(a.prefer) }
+
+func prefersInterims(prefer string) bool {
+	for preference := range strings.SplitSeq(prefer, ",") {
 		if strings.TrimSpace(preference) == "processing" {
 			return true
 		}

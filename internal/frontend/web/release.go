@@ -78,6 +78,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 
 	// A repeat is known before anything is counted: its first try stands, whatever has become of the files since.
 	var done deployment
+	stop := showLife(w, r)
 	done.Release, err = fe.cfg.Releaser.Repeat(ctx, bucket, request)
 	switch {
 	case done.Release != 0 && kind == "rollback":
@@ -90,6 +91,7 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	default:
 		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
+	stop()
 	if err != nil {
 		return err
 	}
@@ -173,9 +175,11 @@ func hasNotFoundPage(files []object.File) bool {
 // findSaved gives a saved version for each file, or else zero, and the keys of those that have none.
 func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object.File, isLarge bool) (chosen []object.Version, missing []string) {
 	candidates := make([][]object.Record, len(files))
-	for i, file := range files {
-		candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
-	}
+	fe.inTurn(func() {
+		for i, file := range files {
+			candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
+		}
+	})
 	chosen = fe.chooseSaved(ctx, candidates, isLarge)
 	for i, file := range files {
 		if chosen[i] == 0 {
@@ -189,8 +193,10 @@ func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object
 // isLarge says that they are a part of a release of more than MaxListedFiles.
 func (fe *Frontend) chooseSaved(ctx context.Context, candidates [][]object.Record, isLarge bool) []object.Version {
 	var variants []object.Version
-	for _, rec := range slices.Concat(candidates...) {
-		variants = append(variants, variantsOf(rec)...)
+	for _, records := range candidates {
+		for i := range records {
+			variants = append(variants, variantsOf(records[i])...)
+		}
 	}
 	var unsaved map[object.Version]bool
 	if isLarge {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -121,20 +122,31 @@ func (fe *Frontend) deployAgain(ctx context.Context, grant access.Grant, bucket 
 // chooseAgain fills chosen with a saved version that is like each of some files, where there is one.
 func (fe *Frontend) chooseAgain(ctx context.Context, files []object.ReleaseFile, chosen []object.Version, isLarge bool) error {
 	candidates := make([][]object.Record, len(files))
-	for i, listed := range files {
-		file, kept := fe.cfg.Releaser.Lookup(listed.Stored)
-		if !kept {
-			return object.ErrFileErased
+	fe.inTurn(func() {
+		for i, file := range files {
+			candidates[i] = fe.versionsLike(file.Stored)
 		}
-		candidates[i] = append(candidates[i], file)
-		for _, other := range fe.cfg.Releaser.Staged(file.Name) {
-			if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
-				candidates[i] = append(candidates[i], other)
-			}
-		}
+	})
+	if slices.ContainsFunc(candidates, func(records []object.Record) bool { return records == nil }) {
+		return object.ErrFileErased
 	}
 	copy(chosen, fe.chooseSaved(ctx, candidates, isLarge))
 	return nil
+}
+
+// versionsLike gives a staged version and then its name's others that are the same file, or nil if it has been erased.
+func (fe *Frontend) versionsLike(stored object.Version) []object.Record {
+	file, kept := fe.cfg.Releaser.Lookup(stored)
+	if !kept {
+		return nil
+	}
+	like := []object.Record{file}
+	for _, other := range fe.cfg.Releaser.Staged(file.Name) {
+		if other.Version != file.Version && !other.Upload.IsEncoded() && object.SameFile(file, other) {
+			like = append(like, other)
+		}
+	}
+	return like
 }
 
 // restage saves a staged file's bytes as a new staged version, from whatever copy can be read.

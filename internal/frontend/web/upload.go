@@ -86,6 +86,7 @@ func (fe *Frontend) serveUploads(w http.ResponseWriter, r *http.Request, path st
 	}
 
 	var answer any
+	stop := showLife(w, r)
 	switch {
 	case r.Method == http.MethodGet:
 		answer = fe.listUploads(bucket)
@@ -97,6 +98,7 @@ func (fe *Frontend) serveUploads(w http.ResponseWriter, r *http.Request, path st
 	default:
 		answer, err = fe.openDeploy(ctx, bucket, offered)
 	}
+	stop()
 	if err == nil {
 		reply.JSON(w, http.StatusOK, answer)
 	}
@@ -193,7 +195,10 @@ func (fe *Frontend) takePage(ctx context.Context, bucket string, id object.Stagi
 // hasSavedPage reports whether an upload's release has a page's root already, with every file saved.
 func (fe *Frontend) hasSavedPage(ctx context.Context, bucket string, id object.StagingID, p manifestPage, isLarge bool) bool {
 	root := sha256.New()
-	records, _ := fe.describe(root, fe.cfg.Releaser.Manifest(bucket, id, p.KeyRange, maxPageFiles+1))
+	var records []object.Record
+	fe.inTurn(func() {
+		records, _ = fe.describe(root, fe.cfg.Releaser.Manifest(bucket, id, p.KeyRange, maxPageFiles+1))
+	})
 	if len(records) > maxPageFiles || hex.EncodeToString(root.Sum(nil)) != p.Root {
 		return false
 	}
@@ -249,7 +254,8 @@ func (fe *Frontend) deployUpload(ctx context.Context, bucket string, offered man
 		}
 		keys.After = listed[len(listed)-1].Key
 		order.Files += int64(len(listed))
-		_, files := fe.describe(root, listed)
+		var files []object.File
+		fe.inTurn(func() { _, files = fe.describe(root, listed) })
 		order.Rules.HasNotFoundPage = order.Rules.HasNotFoundPage || hasNotFoundPage(files)
 		if refusal == nil {
 			refusal = fe.checkFiles(bucket, files)

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/writes"
@@ -70,6 +71,8 @@ type Frontend struct {
 	// shed and siteShed are nearly every answer of a flooded box, whose reads have only the CPU that
 	// they leave.
 	shed, siteShed reply.Prepared
+	// pageTurn is for inTurn.
+	pageTurn *sync.Mutex
 }
 
 // New makes a Frontend.
@@ -77,6 +80,7 @@ func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
 	return &Frontend{
 		cfg:             cfg,
+		pageTurn:        new(sync.Mutex),
 		releases:        new(parsedReleases),
 		excerptReleases: &parsedReleases{isOfExcerpts: true},
 		shownReleases:   new(parsedReleases),

@@ -223,6 +223,8 @@ type Change struct {
 	Reassigned []object.CopysetID
 	// Reset means that a snapshot replaced the whole catalogue, so that anything may have changed.
 	Reset bool
+	// Switched means that a release has changed more names than its entry tells of. The rest are told of as they are settled.
+	Switched bool
 	// Roster means that the members, or the revoked boxes, changed.
 	Roster bool
 	// Expectations means that the setting ExpectationsKey changed.

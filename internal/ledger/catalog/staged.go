@@ -93,7 +93,7 @@ func (s *step) endGrace() {
 		newest, _ := before(&s.View, name, anyVersion)
 		madeWayForIt := s.Format >= Format5 && newest.Deleted // in the entry that staged it, and so with its number
 		if newest.Version != v || madeWayForIt {
-			s.discard(name, v)
+			s.endUnclaimed(name, v)
 		} else if !isServicesNow {
 			s.link(object.Record{Name: name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
 		}

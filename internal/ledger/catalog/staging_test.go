@@ -98,6 +98,18 @@ func TestALeaseThatOutlastsItsLeaderErasesNothing(t *testing.T) {
 	}
 }
 
+func TestAFileInNoStagingIsErasedOnlyUnderTheLeaderThatTookIt(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	s.stage("in-doubt", 1)
+	s.order(Command{Op: OpLead})
+	s.stage("abandoned", 2)
+	s.wait(25 * time.Hour)
+	s.keeps(1)
+	if found := s.List(object.LostFound+"/app/in-doubt", "", 2); len(found) != 1 {
+		t.Errorf("lost+found has %v", found)
+	}
+}
+
 func TestOnlyAPublishThatSucceedsCompletesAStaging(t *testing.T) {
 	s := newSiteOf(t, Format6)
 	s.openStaging("up")

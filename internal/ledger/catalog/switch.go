@@ -168,6 +168,7 @@ func (s *step) beginSwitch(sw Switch) {
 	sw.Position = s.Mark.Position
 	sw.ElapsedMs = s.Time.ElapsedMs
 	if !s.settle(sw) {
+		s.changes = append(s.changes, Change{Switched: true})
 		s.newest.forgetUnder(sw.Bucket + "/")
 		s.noteChanged(&object.Record{Name: sw.name(""), Deleted: true})
 	}

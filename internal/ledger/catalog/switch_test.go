@@ -203,7 +203,10 @@ func TestAnUnsettledReleaseReadsAsIfEveryLinkHadBeenWritten(t *testing.T) {
 func TestNoEntryOfALargeReleaseWritesMoreThanASweepMay(t *testing.T) {
 	s := newSiteOf(t, Format6)
 	s.deployLarge(s.stageTiles(manyFiles, 1))
-	told := len(s.changes)
+	told := len(s.changes) - 1
+	if !s.changes[told].Switched {
+		t.Error("nobody is told that more names have changed")
+	}
 	if s.countServed() != manyFiles || told > sweepSteps {
 		t.Fatalf("the release's own entry wrote %d links, and %d are served", told, s.countServed())
 	}

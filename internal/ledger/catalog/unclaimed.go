@@ -22,6 +22,17 @@ func (s *step) linkUnclaimed() {
 	}
 }
 
+// endUnclaimed ends the day of a staged version that is in no staging. From Format6 that takes the same proof as a lease's end.
+func (s *step) endUnclaimed(name object.Name, v object.Version) {
+	references, isStaged := get[int](&s.View, staged, nameKey(name, v))
+	file, _ := get[object.Record](&s.View, records, numberKey(v))
+	isInDoubt := s.Format >= Format6 && v < s.HistorySpan.From
+	if isInDoubt && isStaged && references == 0 && !file.Upload.IsEncoded() && name.Key() != object.AnswersKey {
+		s.linkInLostFound(file)
+	}
+	s.discard(name, v)
+}
+
 func (s *step) linkInLostFound(file object.Record) {
 	link := s.linkTo(file, Command{Record: file})
 	link.Name = object.LostFoundName(string(file.Name), file.Version, file.Upload)

@@ -150,7 +150,7 @@ func signal(c chan struct{}) {
 }
 
 func (h *Holder) noteChange(c ledger.Change) {
-	if c.Reset || c.Expectations {
+	if c.Reset || c.Switched || c.Expectations {
 		h.changes.Add(1)
 		h.hurry()
 		return

@@ -43,7 +43,7 @@ func newNews(catalog Catalog) *news {
 func (n *news) noteChange(c ledger.Change) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if c.Reset {
+	if c.Reset || c.Switched {
 		for name := range n.waiting {
 			n.wakeLocked(name)
 		}
