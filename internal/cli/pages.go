@@ -32,8 +32,6 @@ const (
 	// pagesAtOnce hide the round trips of a box's checks. Of those, listsAtOnce may be sending their files.
 	pagesAtOnce = 24
 	listsAtOnce = 8
-	// vouchedFor is how long a page is not offered again, once a box has found all its files saved.
-	vouchedFor = 20 * time.Second
 	// maxRaces is how often a release may lose to another change of its bucket, each time with a pause of up to racePause.
 	maxRaces  = 30
 	racePause = 200 * time.Millisecond
@@ -48,8 +46,10 @@ var errOnlyLists = errors.New("the network takes no deploy in pages")
 type page struct {
 	keys  object.KeyRange
 	files []object.File
-	// savedAt is when a box last found that the upload has just these files, and that all are saved.
-	savedAt time.Time
+	// isDone is set once a box has found that the upload has just these files.
+	isDone bool
+	// isUnsaved is set if it has them, but some are below their floor.
+	isUnsaved bool
 }
 
 // pagesOf divides files that are in the order of their keys. The ranges cover every key.
@@ -93,10 +93,12 @@ func (d *deployment) runInPages(ctx context.Context, files []object.File, ruleFi
 			return d.giveUp(ctx, err)
 		}
 	}
+	var unsaved []string
+	rounds := 0 // that have found any
 	for races := 0; races < maxRaces; races++ {
 		err := d.open(ctx, root, ruleFiles, len(files))
 		if err == nil {
-			err = d.complete(ctx, files)
+			err = d.complete(ctx, files, unsaved)
 		}
 		if err == nil {
 			err = d.listed.confirmUnchanged(d.folder, d.bucket)
@@ -105,12 +107,18 @@ func (d *deployment) runInPages(ctx context.Context, files []object.File, ruleFi
 		case errors.Is(err, errOnlyLists):
 			return err
 		case err == nil:
-			err = d.release(ctx, root, ruleFiles)
+			unsaved, err = d.release(ctx, root, ruleFiles)
 			if d.result.Release != 0 || err != nil && !d.hasLostRace(err) {
 				return d.afterOffer(ctx, err)
 			}
 		case !d.hasLostRace(err):
 			return d.giveUp(ctx, err)
+		}
+		if len(unsaved) > 0 {
+			rounds++
+		}
+		if rounds == maxOffers {
+			return d.giveUp(ctx, errKeepsMissing(unsaved[0]))
 		}
 		sleep.For(ctx, rand.N(racePause))
 	}
@@ -125,7 +133,7 @@ func (d *deployment) hasLostRace(err error) bool {
 // open begins the upload, or finds the one that an earlier run left.
 func (d *deployment) open(ctx context.Context, root string, ruleFiles object.RuleFiles, count int) error {
 	var answer struct{ ID object.StagingID }
-	err := d.post(ctx, uploadsPath+d.bucket, map[string]any{"root": root, "count": count, "rules": ruleFiles}, &answer)
+	err := d.post(ctx, uploadsPath+d.bucket, map[string]any{"root": root, "rules": ruleFiles}, &answer)
 	if err == nil && answer.ID != "" {
 		if d.uploadID != "" && d.uploadID != answer.ID {
 			d.formerUploads = append(d.formerUploads, d.uploadID)
@@ -148,9 +156,13 @@ func hasStatus(err error, status int) bool {
 	return isRefused && refusal.Status == status
 }
 
-// complete offers the pages, and uploads what they lack, until they lack nothing.
-func (d *deployment) complete(ctx context.Context, files []object.File) error {
+// complete offers the pages, and uploads what they lack, until they lack nothing. The unsaved keys are in order.
+func (d *deployment) complete(ctx context.Context, files []object.File, unsaved []string) error {
 	pages := pagesOf(files)
+	for i := range pages {
+		first, _ := slices.BinarySearch(unsaved, pages[i].files[0].Key)
+		pages[i].isUnsaved = first < len(unsaved) && pages[i].keys.Has(unsaved[first])
+	}
 	for offers := 1; ; offers++ {
 		missing, err := d.offerPages(ctx, pages)
 		if err != nil || len(missing) == 0 {
@@ -171,21 +183,20 @@ func (d *deployment) complete(ctx context.Context, files []object.File) error {
 	}
 }
 
-// offerPages offers those that no box has vouched for lately, and gives the keys that must be uploaded.
+// offerPages offers those that are not done, and gives the keys that must be uploaded.
 func (d *deployment) offerPages(ctx context.Context, pages []page) (missing []string, _ error) {
 	bar := d.newProgress("comparing: ")
 	defer bar.end()
 	offers, ctx := errgroup.WithContext(ctx)
 	offers.SetLimit(pagesAtOnce)
 	lists := semaphore.NewWeighted(listsAtOnce)
-	began := time.Now()
 	var mu sync.Mutex
 	done := 0
 	for i := range pages {
 		p := &pages[i]
 		offers.Go(func() (err error) {
 			var lacks []string
-			if began.Sub(p.savedAt) > vouchedFor {
+			if !p.isDone {
 				lacks, err = d.offerPage(ctx, p, lists)
 			}
 			mu.Lock()
@@ -210,34 +221,36 @@ func (d *deployment) offerPage(ctx context.Context, p *page, lists *semaphore.We
 	}
 	var answer verdict
 	at := d.uploadPath(d.uploadID)
-	err = d.post(ctx, at, offer{KeyRange: p.keys, Root: manifestRoot(p.files)}, &answer)
-	if err == nil && answer.Differs {
+	if !p.isUnsaved {
+		err = d.post(ctx, at, offer{KeyRange: p.keys, Root: manifestRoot(p.files)}, &answer)
+	}
+	if err == nil && (answer.Differs || p.isUnsaved) {
 		if err := lists.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer lists.Release(1)
 		err = d.post(ctx, at, offer{KeyRange: p.keys, Files: p.files}, &answer)
 	}
-	if err == nil && len(answer.Missing) == 0 {
-		p.savedAt = time.Now()
-	}
+	p.isUnsaved = false
+	p.isDone = err == nil && len(answer.Missing) == 0
 	return answer.Missing, err
 }
 
 // release asks for the step that readers see. If it makes none, and gives no error, the pages must be offered again.
-func (d *deployment) release(ctx context.Context, root string, ruleFiles object.RuleFiles) error {
+// It then gives the keys of any files that are below their floor.
+func (d *deployment) release(ctx context.Context, root string, ruleFiles object.RuleFiles) (unsaved []string, _ error) {
 	order, err := json.Marshal(map[string]any{"upload": d.uploadID, "root": root, "rules": ruleFiles})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for range maxBusy {
 		answer, err := d.offer(ctx, "deploy", order)
 		if err != nil || !answer.Busy {
-			return err
+			return answer.Missing, err
 		}
 		fmt.Fprintln(d.errOut, "waiting until the bucket's last release has been recorded")
 	}
-	return errors.New("the bucket's last release is still being recorded; see: tidewater status")
+	return nil, errors.New("the bucket's last release is still being recorded; see: tidewater status")
 }
 
 func (d *deployment) uploadPath(id object.StagingID) string {

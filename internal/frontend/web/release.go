@@ -29,8 +29,6 @@ type manifest struct {
 	// Root, with the Upload that has had the pages, stands for Files.
 	Root   string           `json:"root"`
 	Upload object.StagingID `json:"upload"`
-	// Count is how many files an upload will have.
-	Count int64 `json:"count"`
 }
 
 // A deployment is the answer to a deploy or a rollback: the new release, or else the keys that must be staged first.
@@ -159,7 +157,7 @@ func (fe *Frontend) deploy(ctx context.Context, bucket string, offered manifest,
 	if err != nil {
 		return done, err
 	}
-	chosen, missing := fe.findSaved(ctx, bucket, files, false)
+	chosen, missing := fe.findSaved(ctx, bucket, files)
 	if missing != nil {
 		return deployment{Missing: missing}, nil
 	}
@@ -173,14 +171,14 @@ func hasNotFoundPage(files []object.File) bool {
 }
 
 // findSaved gives a saved version for each file, or else zero, and the keys of those that have none.
-func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object.File, isLarge bool) (chosen []object.Version, missing []string) {
+func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object.File) (chosen []object.Version, missing []string) {
 	candidates := make([][]object.Record, len(files))
 	fe.inTurn(func() {
 		for i, file := range files {
 			candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
 		}
 	})
-	chosen = fe.chooseSaved(ctx, candidates, isLarge)
+	chosen = fe.chooseSaved(ctx, candidates, false)
 	for i, file := range files {
 		if chosen[i] == 0 {
 			missing = append(missing, file.Key)

@@ -21,8 +21,6 @@ const (
 	restageTime = 20 * time.Second
 	// rollbackTries is how many removals of its files a rollback may lose to.
 	rollbackTries = 4
-	// pagesAtOnce is how many censuses one rollback has under way.
-	pagesAtOnce = 8
 	// maxRestaging is how many files one rollback saves again at once.
 	maxRestaging = 8
 	// maxLinksSearched bounds the search for a file among its name's versions. Only a publish by hand comes between two releases' links.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"hash"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,16 +18,13 @@ import (
 
 // A deploy of any size opens an upload, which is a staging in the ledger, and offers its manifest a
 // page at a time: first the page's root, and the files only if that differs. The release then
-// names only the root of the whole. So any request may go to any trusted box, and may be repeated.
+// names only the root of the whole, and its box checks every file's floor.
+// So any request may go to any trusted box, and may be repeated.
 
 const (
 	uploadsPrefix = "-/uploads/"
 	// maxPageFiles is about what a holder vouches for in one answer.
 	maxPageFiles = 2000
-	// largeNote is the Note of an upload that has more than MaxListedFiles.
-	largeNote = "large"
-	// settleWait is how long one request waits for the last release to be settled.
-	settleWait = 10 * time.Second
 )
 
 // A manifestPage is the part of a manifest in a range of keys: its Root, or else its Files.
@@ -119,10 +115,7 @@ func (fe *Frontend) openDeploy(ctx context.Context, bucket string, offered manif
 		return nil, object.Refuse(object.Conflict, "until every box has been upgraded, a deploy must list its files in one request, and may have %d", object.MaxListedFiles)
 	}
 	if offered.Root == "" || offered.Files != nil || offered.Upload != "" {
-		return nil, object.Refuse(object.Malformed, "a deploy's upload begins with its manifest's \"root\", \"count\" and \"rules\" alone")
-	}
-	if err := checkCount(offered.Count, object.MaxReleaseFiles); err != nil {
-		return nil, err
+		return nil, object.Refuse(object.Malformed, "a deploy's upload begins with its manifest's \"root\" and its \"rules\" alone")
 	}
 	settings := fe.cfg.Catalog.Bucket(bucket)
 	if _, err := rules.Parse(offered.Rules, settings.Hosts); err != nil {
@@ -131,9 +124,6 @@ func (fe *Frontend) openDeploy(ctx context.Context, bucket string, offered manif
 	const idBytes = 12
 	sum := sha256.Sum256(fmt.Append(nil, offered.Root, " ", settings.Release))
 	st := object.Staging{ID: object.StagingID(hex.EncodeToString(sum[:idBytes])), Name: object.Name(bucket + "/"), Kind: object.StagingDeploy}
-	if offered.Count > object.MaxListedFiles {
-		st.Note = []byte(largeNote)
-	}
 	return map[string]object.StagingID{"id": st.ID}, fe.cfg.Releaser.OpenStaging(ctx, st)
 }
 
@@ -163,13 +153,13 @@ func (fe *Frontend) slotFor(ctx context.Context, r *http.Request, name object.Na
 
 // takePage makes an upload's release have a page's files, as far as those are saved. It says which are not.
 func (fe *Frontend) takePage(ctx context.Context, bucket string, id object.StagingID, p manifestPage) (done deployment, err error) {
-	st, _ := fe.cfg.Releaser.Staging(bucket, id)
-	if st.Kind != object.StagingDeploy {
-		return done, object.ErrNoStaging
+	if err := fe.checkDeploy(bucket, id); err != nil {
+		return done, err
 	}
-	isLarge := string(st.Note) == largeNote
 	if p.Root != "" && p.Files == nil {
-		done.Differs = !fe.hasSavedPage(ctx, bucket, id, p, isLarge)
+		root := sha256.New()
+		fe.inTurn(func() { fe.describe(root, fe.cfg.Releaser.Manifest(bucket, id, p.KeyRange, maxPageFiles+1)) })
+		done.Differs = hex.EncodeToString(root.Sum(nil)) != p.Root
 		return done, nil
 	}
 	if p.Root != "" || len(p.Files) > maxPageFiles {
@@ -184,98 +174,10 @@ func (fe *Frontend) takePage(ctx context.Context, bucket string, id object.Stagi
 		return done, err
 	}
 	files := make([]object.ReleaseFile, len(p.Files))
-	chosen, missing := fe.findSaved(ctx, bucket, p.Files, isLarge)
+	chosen, missing := fe.findSaved(ctx, bucket, p.Files)
 	for i, file := range p.Files {
 		files[i] = object.ReleaseFile{Key: file.Key, Stored: chosen[i]}
 	}
 	_, err = fe.cfg.Releaser.Amend(ctx, bucket, id, p.KeyRange, files)
 	return deployment{Missing: missing}, err
-}
-
-// hasSavedPage reports whether an upload's release has a page's root already, with every file saved.
-func (fe *Frontend) hasSavedPage(ctx context.Context, bucket string, id object.StagingID, p manifestPage, isLarge bool) bool {
-	root := sha256.New()
-	var records []object.Record
-	fe.inTurn(func() {
-		records, _ = fe.describe(root, fe.cfg.Releaser.Manifest(bucket, id, p.KeyRange, maxPageFiles+1))
-	})
-	if len(records) > maxPageFiles || hex.EncodeToString(root.Sum(nil)) != p.Root {
-		return false
-	}
-	candidates := make([][]object.Record, len(records))
-	for i := range records {
-		candidates[i] = records[i : i+1]
-	}
-	return !slices.Contains(fe.chooseSaved(ctx, candidates, isLarge), 0)
-}
-
-// describe adds some files' lines to a manifest's root. One that has been erased gets a line that no publisher's has.
-func (fe *Frontend) describe(root hash.Hash, listed []object.ReleaseFile) (records []object.Record, files []object.File) {
-	records = make([]object.Record, len(listed))
-	files = make([]object.File, len(listed))
-	var lines []byte
-	for i, entry := range listed {
-		records[i], _ = fe.cfg.Releaser.Lookup(entry.Stored)
-		if records[i].Name.Key() == entry.Key {
-			files[i] = object.FileOf(&records[i])
-		} else {
-			files[i].Bytes = -1
-		}
-		lines = files[i].AppendLine(lines)
-	}
-	root.Write(lines)
-	return records, files
-}
-
-// deployUpload makes an upload the bucket's release, if its manifest has the root that the publisher gave.
-func (fe *Frontend) deployUpload(ctx context.Context, bucket string, offered manifest, request string) (done deployment, err error) {
-	waiting, cancel := context.WithTimeout(ctx, settleWait)
-	defer cancel()
-	if fe.cfg.Releaser.AwaitSettled(waiting, bucket) != nil {
-		return deployment{IsBusy: true}, nil
-	}
-	order := object.ReleaseOrder{Bucket: bucket, Staging: offered.Upload, Request: request, Checked: fe.cfg.Catalog.Position()}
-	order.Rules.RuleFiles = offered.Rules
-	if err := fe.checkDeploy(bucket, order.Staging); err != nil {
-		return done, err
-	}
-	settings := fe.cfg.Catalog.Bucket(bucket)
-	parsed, err := rules.Parse(offered.Rules, settings.Hosts)
-	if err != nil {
-		return done, err
-	}
-	root := sha256.New()
-	var refusal error // which holds only if the files are the publisher's
-	var keys object.KeyRange
-	for {
-		listed := fe.cfg.Releaser.Manifest(bucket, order.Staging, keys, maxPageFiles)
-		if len(listed) == 0 {
-			break
-		}
-		keys.After = listed[len(listed)-1].Key
-		order.Files += int64(len(listed))
-		var files []object.File
-		fe.inTurn(func() { _, files = fe.describe(root, listed) })
-		order.Rules.HasNotFoundPage = order.Rules.HasNotFoundPage || hasNotFoundPage(files)
-		if refusal == nil {
-			refusal = fe.checkFiles(bucket, files)
-		}
-		if refusal == nil {
-			refusal = parsed.CheckFiles(files, settings.IndexKey())
-		}
-	}
-	if hex.EncodeToString(root.Sum(nil)) != offered.Root {
-		return deployment{Differs: true}, nil
-	}
-	if refusal == nil {
-		refusal = checkCount(order.Files, object.MaxReleaseFiles)
-	}
-	if refusal != nil {
-		return done, refusal
-	}
-	done.Release, err = fe.cfg.Releaser.Release(ctx, order)
-	if err != nil && object.AsRefusal(err).Reason == object.ConditionFailed {
-		return deployment{Differs: true}, nil
-	}
-	return done, err
 }

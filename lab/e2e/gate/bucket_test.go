@@ -163,7 +163,7 @@ func (b *bucket) releaseByUpload() request {
 	hash := object.ChunkHashes(nil).Add([]byte("old")).Root()
 	file := object.File{Key: "k", Bytes: 3, Root: hex.EncodeToString(hash[:])}
 	root := sha256.Sum256(file.AppendLine(nil))
-	id := find(`"id": ?"(\w+)"`, b.must(web("POST /-/uploads/{bucket}", fmt.Sprintf(`{"root": "%x", "count": 1}`, root))))
+	id := find(`"id": ?"(\w+)"`, b.must(web("POST /-/uploads/{bucket}", fmt.Sprintf(`{"root": "%x"}`, root))))
 	b.must(web("PUT /-/stage/{bucket}/k?upload="+id, "old"))
 	return web("POST /-/deploy/{bucket}", fmt.Sprintf(`{"upload": %q, "root": "%x"}`, id, root))
 }

@@ -64,7 +64,7 @@ func allKinds(certificate func() string) map[string]kind {
 		"web -/stage":                {prepare: always(web("PUT /-/stage/{bucket}/k", "old"))},
 		"web -/deploy":               {prepare: func(b *bucket) request { return b.release("1") }, later: rewrite},
 		"web -/deploy, of an upload": {prepare: (*bucket).releaseByUpload, later: rewrite},
-		"web -/uploads":              {prepare: always(web("POST /-/uploads/{bucket}", `{"root": "00", "count": 1}`))},
+		"web -/uploads":              {prepare: always(web("POST /-/uploads/{bucket}", `{"root": "00"}`))},
 		"web -/rollback": {later: rewrite, prepare: func(b *bucket) request {
 			b.must(b.release("1"))
 			b.must(b.release("2"))

@@ -71,7 +71,7 @@ func TestAnInterruptedDeployIsListedAndLeavesNothingOnceItIsGivenUp(t *testing.T
 		return harness.Do(method, n.Boxes[0].URL+"/-/"+path, []byte(body), "Authorization", "Bearer "+n.Token)
 	}
 	var opened struct{ ID string }
-	harness.Must(t, json.Unmarshal(ask(http.MethodPost, "uploads/app", `{"root": "00", "count": 2}`).Body, &opened))
+	harness.Must(t, json.Unmarshal(ask(http.MethodPost, "uploads/app", `{"root": "00"}`).Body, &opened))
 	stage := "stage/app/tile.png?upload=" + opened.ID
 	harness.Must(t, ask(http.MethodPut, stage, "abandoned").Has(http.StatusCreated))
 	n.awaitFiles("floor", 3)
