@@ -238,3 +238,17 @@ func TestAFullPackThatIsReplacedManyTimesOverKeepsItsChunksInFewExtents(t *testi
 		t.Errorf("a chunk has %.2f extents", mean)
 	}
 }
+
+func TestAPowerCutDoesNotBringBackAFileThatWasRemovedForItsRoom(t *testing.T) {
+	p, medium, keys := filled(t, 3)
+	for _, key := range keys {
+		p.Delete(key)
+	}
+	if _, err := p.Shrink(0); err != nil {
+		t.Fatal(err)
+	}
+	medium.LosePower(false)
+	if used := medium.Used(); used > 0 {
+		t.Errorf("%d bytes are back", used)
+	}
+}

@@ -3,6 +3,7 @@ package pack
 import (
 	"errors"
 	"io/fs"
+	"path"
 
 	"harborline.example/tidewater/internal/sys/buffer"
 )
@@ -82,11 +83,13 @@ func (p *Pack) truncate() error {
 	return p.Sync()
 }
 
+// remove syncs too. If the file came back after a power cut, it would overfill the disk beside the copies that took its room.
 func (p *Pack) remove() error {
 	p.Close()
 	if err := p.disk.Remove(p.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	_ = p.disk.SyncDir(path.Dir(p.path)) // the room is free all the same
 	p.space = space{}
 	p.length = 0
 	return nil
