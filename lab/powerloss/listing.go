@@ -35,7 +35,7 @@ func (h holders) check(a ack) error {
 func sumOf(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
 // eachFile visits the content of each file in a folder.
-func eachFile(folder string, visit func([]byte)) error {
+func eachFile(folder string, visit func(name string, content []byte)) error {
 	files, err := os.ReadDir(folder)
 	if err != nil {
 		return err
@@ -45,20 +45,20 @@ func eachFile(folder string, visit func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		visit(content)
+		visit(file.Name(), content)
 	}
 	return nil
 }
 
 // eachPlainCopy visits the sum of each of a box's floor files.
 func eachPlainCopy(dataDir string, visit func(sum string)) error {
-	return eachFile(filepath.Join(dataDir, "floor"), func(content []byte) { visit(sumOf(content)) })
+	return eachFile(filepath.Join(dataDir, "floor"), func(_ string, content []byte) { visit(sumOf(content)) })
 }
 
 // eachLoggedCopy visits the sum of each floor copy that the box's next start would put back.
 func eachLoggedCopy(dataDir string, visit func(sum string)) error {
-	return eachFile(filepath.Join(dataDir, store.CopyLogDir), func(segment []byte) {
-		for path, content := range store.LoggedCopies(segment) {
+	return eachFile(filepath.Join(dataDir, store.CopyLogDir), func(name string, segment []byte) {
+		for path, content := range store.LoggedCopies(name, segment) {
 			if strings.HasPrefix(path, "floor/") {
 				visit(sumOf(content))
 			}

@@ -201,7 +201,12 @@ func (s *sim) cut(what string, side []*box, out, in bool, until time.Time) {
 func (s *sim) rot(b *box, random *rand.Rand) {
 	offset := random.Int()
 	s.fault("rot in demand copies", b.Box, 0)
-	b.disk.RotBlocks("demand/")
+	if offset%2 == 0 {
+		b.disk.RotBlocks("demand/", 0, 1)
+	} else { // most first chunks stay sound, so rot is also met after an answer has begun
+		const blocksApart = 37
+		b.disk.RotBlocks("demand/", offset%blocksApart, blocksApart)
+	}
 	if random.IntN(3) > 0 && s.noteDamage(b) {
 		s.fault("rot in floor copies", b.Box, 0)
 		b.disk.Rot("floor/", offset)

@@ -120,6 +120,11 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 			_ = s.disk.Remove(keptDir + "/" + name) // if it stays, its name is used again
 		}
 	}
+	store.OnUnsyncedReplay(s.disk, func(path string) {
+		if upload, _, isKept := parseKeptName(strings.TrimPrefix(path, keptDir+"/")); isKept {
+			s.edit(upload, func(c *keptCopy) { c.bad = true })
+		}
+	})
 	s.loadTrash()
 	return s
 }

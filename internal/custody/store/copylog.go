@@ -71,6 +71,7 @@ type copyLog struct {
 	// unrestored has the bytes of each copy that the start could not put back, by its path.
 	// Reads are answered from there until a settling can.
 	unrestored sync.Map
+	unsynced   unsyncedReplays
 
 	mu sync.Mutex // never held across I/O
 	// active changes only in the writers' turn. It is nil if none could be begun.
@@ -123,8 +124,8 @@ func (l *copyLog) append(moves []*Move) error {
 		return errLogClosed
 	}
 	var data []byte
-	for _, m := range moves {
-		data = append(data, m.frame...)
+	for i, m := range moves {
+		data = append(appendEntryHeader(data, segment.path, i == 0), m.frame...)
 		m.frame = nil
 	}
 	_, err := segment.out.WriteAt(data, segment.size)
@@ -204,7 +205,7 @@ func (l *copyLog) holdsAny(paths []string) bool {
 }
 
 // beginSegment makes an empty segment ahead of need, so that no copy waits for its folder's sync.
-// Its name is random, so that it is no other's, even on a disk that was put back.
+// Its name is random, so that it is no other's, even on a disk that was put back, and no publisher can guess it.
 func (l *copyLog) beginSegment() (*logSegment, error) {
 	path := fmt.Sprintf("%s/%016x", CopyLogDir, rand.Uint64())
 	out, err := l.disk.Create(path)

@@ -452,3 +452,80 @@ func TestATornKeptCopyThatAStartCouldNotRestoreIsRestoredOnceTheDiskTakesWrites(
 		}
 	})
 }
+
+func TestRotInTheLogIsReportedAndCostsOnlyTheCopyThatItIsIn(t *testing.T) {
+	const copies = 3
+	for offset := 0; offset < 900; offset += 7 {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			var records []object.Record
+			for i := range copies {
+				rec, _ := mustSave(t, floor, byte(i+1), 1000)
+				records = append(records, rec)
+			}
+			disk.LosePower(false)
+			disk.Rot(store.CopyLogDir, offset)
+			floor = open(t, disk.Mount(), 1<<30)
+			if floor.Fault() == nil {
+				t.Errorf("rot at byte %d is no fault", offset)
+			}
+			for _, rec := range records[1:] {
+				must(t, floor.Verify(rec))
+			}
+		})
+	}
+}
+
+func TestRotInTheLastCopyOfTheLogIsAFaultAndATornEndIsNot(t *testing.T) {
+	for name, c := range map[string]struct {
+		damage func([]byte) []byte
+		isRot  bool
+	}{
+		"a bit flips":             {damage: func(log []byte) []byte { log[len(log)-100] ^= 1; return log }, isRot: true},
+		"it is cut short":         {damage: func(log []byte) []byte { return log[:len(log)-100] }},
+		"a sector is not written": {damage: func(log []byte) []byte { clear(log[3072:3584]); return log }},
+		"its end is not written":  {damage: func(log []byte) []byte { clear(log[3072:]); return log }},
+	} {
+		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+			first, _ := mustSave(t, floor, 1, 2000)
+			mustSave(t, floor, 2, 2000)
+			disk.LosePower(false)
+			mounted := disk.Mount()
+			for path, log := range disk.Files(store.CopyLogDir) {
+				file, err := mounted.Create(path)
+				must(t, err)
+				_, err = file.WriteAt(c.damage(bytes.Clone(log)), 0)
+				must(t, errors.Join(err, file.Close()))
+			}
+			floor = open(t, mounted, 1<<30)
+			must(t, floor.Verify(first))
+			if isReported := floor.Fault() != nil; isReported != c.isRot {
+				t.Errorf("if %s, the fault is %v", name, floor.Fault())
+			}
+		})
+	}
+}
+
+// A filesFailToSync syncs its folders, and none of its floor copies.
+type filesFailToSync struct{ store.Disk }
+
+type unsyncableFile struct{ store.File }
+
+func (unsyncableFile) Sync() error { return syscall.EIO }
+
+func (d filesFailToSync) Open(path string) (store.File, error) {
+	file, err := d.Disk.Open(path)
+	if err == nil && strings.HasPrefix(path, "floor/") {
+		file = unsyncableFile{File: file}
+	}
+	return file, err
+}
+
+func TestACopyThatAStartRestoresAndCannotSyncDoesNotCount(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		rec, _ := mustSave(t, floor, 1, 1000)
+		disk.LosePower(false)
+		if open(t, filesFailToSync{Disk: disk.Mount()}, 1<<30).Has(rec) {
+			t.Error("it counts")
+		}
+	})
+}

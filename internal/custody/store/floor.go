@@ -85,6 +85,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	}
 	f.disk.copyLog.Store(f.copyLog)
 	f.admitUnrestored()
+	OnUnsyncedReplay(f.disk, f.condemnUnsynced)
 	_, err = ListAtStart(f.disk, SidecarDir)
 	f.faults.note(err)
 	f.sidecars, err = openSidecars(f.disk, f.index)

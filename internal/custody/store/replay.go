@@ -5,41 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"iter"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
-
-	"harborline.example/tidewater/internal/transport/peer/wire"
 )
-
-// LoggedCopies yields the path and the bytes of each copy in a segment of the log. After a power
-// cut these are on the disk as surely as its plain files are.
-func LoggedCopies(segment []byte) iter.Seq2[string, []byte] {
-	return func(yield func(string, []byte) bool) {
-		for _, c := range parseSegment(segment) {
-			if !yield(c.Path, c.Bytes) {
-				return
-			}
-		}
-	}
-}
-
-// parseSegment stops at the first frame that is torn. To search beyond it could find a frame that
-// a publisher has planted in an object's bytes.
-func parseSegment(data []byte) (copies []loggedCopy) {
-	for {
-		frame, _ := checkFrame(data)
-		if frame == nil {
-			return copies
-		}
-		data = data[len(frame):]
-		c, err := wire.DecodeRow[loggedCopy](frame[frameHeaderBytes:])
-		if err == nil && fs.ValidPath(c.Path) {
-			copies = append(copies, c)
-		}
-	}
-}
 
 // replay takes over the segments that the last process left, puts back the files that a power cut
 // took, and returns their sidecars. It fails only for a segment that may be readable at the next try.
@@ -56,8 +26,14 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 			return nil, err
 		}
 		l.faults.note(err)
-		for _, c := range parseSegment(data) {
+		copies, hasRotted := parseSegment(segment.path, data)
+		if hasRotted {
+			l.faults.note(fmt.Errorf("read %s: %w", segment.path, errLogCorrupt))
+		}
+		for _, c := range copies {
 			m := &Move{StagedCopy: StagedCopy{From: c.Path, To: c.Path, Size: int64(len(c.Bytes))}}
+			m.OnUnsynced = func() { l.unsynced.add(m.To) }
+			m.isRenamedUnsynced.Store(true)
 			l.holdLocked(segment, m)
 			l.bytes += m.logBytes()
 			sidecars = append(sidecars, c.sidecar)
@@ -68,6 +44,44 @@ func (l *copyLog) replay() (sidecars []sidecar, _ error) {
 		l.ended = append(l.ended, segment)
 	}
 	return sidecars, nil
+}
+
+// unsyncedReplays are the copies that a start took over from the log, and that then failed their syncs.
+type unsyncedReplays struct {
+	mu    sync.Mutex
+	paths []string
+	hooks []func(path string)
+}
+
+func (u *unsyncedReplays) add(path string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.paths = append(u.paths, path)
+	for _, hook := range u.hooks {
+		hook(path)
+	}
+}
+
+// OnUnsyncedReplay has a hook hear of each such copy on a disk whose Floor is open, even if it has failed already. The hook must not block.
+func OnUnsyncedReplay(disk Disk, hook func(path string)) {
+	l := Watch(disk).copyLog.Load()
+	if l == nil {
+		return
+	}
+	l.unsynced.mu.Lock()
+	defer l.unsynced.mu.Unlock()
+	l.unsynced.hooks = append(l.unsynced.hooks, hook)
+	for _, path := range l.unsynced.paths {
+		hook(path)
+	}
+}
+
+// condemnUnsynced stops the floor copy at a path from counting.
+func (f *Floor) condemnUnsynced(name string) {
+	label, _ := parseLabel(path.Base(name))
+	if c := f.find(label.Upload); c.exists() && c.path() == name {
+		f.amend(c, func(c *file) { c.mark(unreadable|unreported, true) })
+	}
 }
 
 // restoreSidecars saves the logged sidecars of the floor copies. Those that are there already may not have been synced.

@@ -150,7 +150,7 @@ func (l *copyLog) rewriteFailed(segment *logSegment) {
 		return
 	}
 	data, readErr := readSalvaging(l.disk, segment.path, maxSegmentBytes)
-	logged := maps.Collect(LoggedCopies(data))
+	logged := maps.Collect(LoggedCopies(segment.path, data))
 	for _, m := range failed {
 		m.failure = cmp.Or(readErr, errLogCorrupt)
 		if content, isLogged := logged[m.To]; isLogged {

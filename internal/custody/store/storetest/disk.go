@@ -159,7 +159,7 @@ func (d *Disk) loggedLocked(prefix string) ([]byte, bool) {
 		if path.Dir(segment) != store.CopyLogDir || d.synced[segment] != log {
 			continue
 		}
-		for name, contents := range store.LoggedCopies(log.synced) {
+		for name, contents := range store.LoggedCopies(segment, log.synced) {
 			n := d.files[name]
 			isSame := n != nil && n.isSound() && bytes.Equal(n.bytes, contents)
 			if strings.HasPrefix(name, prefix) && (isSame || d.taken[name]) {
@@ -202,15 +202,15 @@ func (d *Disk) Rot(prefix string, offset int) {
 	}
 }
 
-// RotBlocks is Rot for the first byte of every block.
-func (d *Disk) RotBlocks(prefix string) {
+// RotBlocks is Rot for the first byte of one block, and then of one in so many.
+func (d *Disk) RotBlocks(prefix string, first, every int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for name, n := range d.files {
 		if !strings.HasPrefix(name, prefix) {
 			continue
 		}
-		for at := 0; at < len(n.bytes); at += store.BlockBytes {
+		for at := first * store.BlockBytes; at < len(n.bytes); at += every * store.BlockBytes {
 			n.bytes[at] ^= 1
 		}
 		n.synced = slices.Clone(n.bytes)
