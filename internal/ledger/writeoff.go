@@ -23,6 +23,11 @@ func (view *View) EndingOf(upload object.UploadID, above object.Version) Ending 
 	return view.catalog.EndingOf(upload, above)
 }
 
+// LastErasureByRule is the position at which a rule last erased anything. Only those from Format6 count.
+func (view *View) LastErasureByRule() object.Version {
+	return view.catalog.Summary().WriteOffs.LastByRule
+}
+
 // WriteOff records that some uploads ended with no commit. Before Format6 it does nothing.
 func (w *Writer) WriteOff(ctx context.Context, uploads []object.UploadID) error {
 	if w.view.Format() < catalog.Format6 {

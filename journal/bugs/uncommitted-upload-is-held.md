@@ -8,7 +8,7 @@
 
 **Narrowed.** The ledger [writes off](../trash.md#what-a-holder-missed) each upload that it refuses or that is aborted, and each that a trusted holder has seen time out. Such a file is deleted.
 
-**Open.** An upload with no entry, whose every trusted holder was off, is still taken for what a rule erased, and so is copied to a second site too. Its publisher could report it, if that is running. To tell the two apart
+**Open.** An upload with no entry, whose every trusted holder was off, is still taken for what a rule erased, and so is copied to a second site too, if any rule has erased anything since it began. Its publisher could report it, if that is running. To tell the two apart
 in every case, the ledger would have to remember each upload that committed. No reader can get the file, and it makes way for any copy.
 
 **Test.** `TestABoxThatIsOffWhileAFailedUploadEndsHoldsNothingOfIt` passes. `TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld` is expected to fail. `lab/sim` excuses such a file only if a box had no time to see

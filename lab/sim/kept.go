@@ -34,7 +34,7 @@ func (s *sim) mayKeep(b *box, path string) bool {
 	return b.Trusted && (s.hasOrdinaryBoxes() && isOfLive || strings.HasPrefix(path, "released/") && s.mayHold(b, path))
 }
 
-// mayHold reports whether a trash file is of a failed upload whose end a trusted box missed, and none has reported.
+// mayHold reports whether a trash file is of a failed upload whose end its own box missed, and none has reported.
 // Every erasure here is a publisher's, which the ledger writes off.
 func (s *sim) mayHold(b *box, path string) bool {
 	isOf := func(upload object.UploadID) bool { return strings.Contains(path, fmt.Sprintf("%x", upload)) }
@@ -44,10 +44,7 @@ func (s *sim) mayHold(b *box, path string) bool {
 	isUnreported := func(upload object.UploadID) bool {
 		return isOf(upload) && b.run.ledger.EndingOf(upload, 0) != ledger.WrittenOff
 	}
-	missedIt := func(other *box) bool {
-		return other.Trusted && slices.ContainsFunc(other.mayHaveEndedUnseen, isUnreported)
-	}
-	return slices.ContainsFunc(s.boxes, missedIt) // the known bug uncommitted-upload-is-held
+	return slices.ContainsFunc(b.mayHaveEndedUnseen, isUnreported) // the known bug uncommitted-upload-is-held
 }
 
 // noteNewCatalogue follows a start or a snapshot, either of which may hide the entry that ended a sealed upload.

@@ -28,6 +28,18 @@ func (v *view) EndingOf(upload object.UploadID, _ object.Version) ledger.Ending 
 	return ledger.EndedByNoPublisher
 }
 
+func (v *view) LastErasureByRule() (last object.Version) {
+	position := v.Position()
+	v.log.mu.Lock()
+	defer v.log.mu.Unlock()
+	for i, c := range v.log.changes[:min(len(v.log.changes), int(position))] {
+		if c.ByRule {
+			last = object.Version(i + 1)
+		}
+	}
+	return last
+}
+
 func (v *view) WriteOff(_ context.Context, uploads []object.UploadID) error {
 	for _, upload := range uploads {
 		v.log.writtenOff.Store(upload, true)

@@ -40,6 +40,7 @@ type Ledger interface {
 	PlaceOf(object.Version) ledger.Place
 	Outcomes([]ledger.Provenance) []ledger.Fate
 	EndingOf(upload object.UploadID, above object.Version) ledger.Ending
+	LastErasureByRule() object.Version
 	WriteOff(context.Context, []object.UploadID) error
 	MayHaveGivenUp(object.UploadID) bool
 	Lookup(object.Version) (object.Record, bool)

@@ -27,7 +27,8 @@ func (k *TrustedHolder) judgeUnseen(was object.Record, above object.Version) era
 	was.PublishedUnixMs = 0 // see isByRule
 	judged := erasure{upload: was.Upload, note: noteOf(was)}
 	judged.isInTrash = ending != ledger.WrittenOff && k.isWorthTrashing(was)
-	if ending == ledger.EndedByNoPublisher {
+	// If no rule has erased anything since, it is a failed upload, which is not worth a second site's room.
+	if ending == ledger.EndedByNoPublisher && k.cfg.Ledger.LastErasureByRule() > above {
 		judged.note = asCleared(judged.note)
 	}
 	return judged

@@ -40,6 +40,8 @@ type WriteOffCounts struct {
 	// Horizon is the position above which every version that a publisher erased is listed.
 	// It is zero before Format6.
 	Horizon object.Version `cbor:"3,keyasint,omitempty"`
+	// LastByRule is the position at which a rule last erased anything, since Format6 began.
+	LastByRule object.Version `cbor:"4,keyasint,omitempty"`
 }
 
 // An Ending is what the catalogue knows of why an upload has no record.
@@ -74,6 +76,9 @@ func writeOffKey(upload object.UploadID) string { return writeOffPrefix + string
 func (s *step) writeOffErased(op Op, changes []Change) {
 	for i := range changes {
 		r := &changes[i].Record
+		if changes[i].ByRule && s.Format >= Format6 {
+			s.WriteOffs.LastByRule = s.Mark.Position
+		}
 		switch {
 		case !changes[i].Erased || changes[i].ByRule || !isWorthWritingOff(r):
 		case op == OpErase:
