@@ -20,6 +20,9 @@ and nothing shows it. [Security](../../docs/SECURITY.md) already states that lim
 An independent check tried two more. To pass over a box that is slower than its link has been goes by the thief's own past. To have the sources report how much it has fetched is a proof of progress.
 Stalling gives a thief no copyset, and no time, that the lie does not. So SECURITY.md now gives the real delay.
 
-**Test.** `TestAStolenStandInIsReplacedWithinTwoMinutesAndTwoForEachMegabyte` and `TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy`.
+**Halved, later.** The planner now times a handover from when it saw it in its own catalogue, so the wait is no longer made twice, and it allows 30 s to begin where it allowed 60.
+The first test then passes with its first limit. The argument above stands for the second.
+
+**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` and `TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy`.
 
 **Cost.** None.

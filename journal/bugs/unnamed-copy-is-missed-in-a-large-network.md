@@ -10,10 +10,10 @@ Such a read gets an older version, marked stale, or 503. It never gets 404, whic
 **Fix.** Telling every box is what overloaded a network of 4,000. But every choice of stand-in comes from the copyset's sample of 64 boxes, and a rescued copy recruits stand-ins too.
 So with no leader, a search that is in vain asks up to eight more of that sample, after it has ended, and the next search asks those that had a copy.
 In simulation a twentieth choice was found in 4.6 s among 400 boxes, and in 11.7 s among 4,000. The earlier searches still miss it, which promise 4 allows.
-Many orphaned copysets share one allowance, so each takes longer. A rescued copy that could recruit no stand-in is found only by its site, and by gossip.
+Many orphaned copysets share one allowance, so each takes longer. A rescued copy may find no stand-in with room. So it also asks the first three boxes of the sample that it can reach to point to it, and the sweep follows them: the second search finds it, on any box.
 
-Registering each copy at boxes chosen by a hash was not built: it would cost every stand-in dials, in every cut, for a read that is rare.
+Registering every copy at boxes chosen by a hash was not built: it would cost every stand-in dials, in every cut, for a read that is rare.
 
-**Test.** `TestWithNoLeaderAReaderFindsAnyChoiceOfStandInAtAnySize` and `TestSearchesInVainSweepAtABoundedRate` in `internal/read/locate`.
+**Test.** `TestARescuedCopyThatFindsNoStandInHasTheFirstPossibleOnesPointToIt` in `internal/custody/repair`, and `TestInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox`, `TestWithNoLeaderAReaderFindsAnyChoiceOfStandInAtAnySize` and `TestSearchesInVainSweepAtABoundedRate` in `internal/read/locate`.
 
 **Cost.** Two questions a second at most, from a box that has no leader and whose reads are failing.

@@ -81,3 +81,6 @@ func (v *view) AnnounceCopies(copysets []object.CopysetID) {
 	defer v.log.mu.Unlock()
 	v.log.announced[v.net.Self().Box] = copysets
 }
+
+// FloorHolders lists the boxes to which this one would point a reader.
+func (b *Box) FloorHolders(rec object.Record) []roster.Box { return b.view.FloorHolders(rec) }

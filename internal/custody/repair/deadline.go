@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -10,11 +11,11 @@ import (
 )
 
 // A new holder has a deadline that goes by the catalogue alone, since it may be stolen. A co-holder waits for that before it complains,
-// so an honest repair costs the planner nothing. The planner then times it again, since the co-holder may be stolen too.
+// so an honest repair costs the planner nothing. The planner goes by its own clock, since the co-holder may be stolen too.
 
-// fetchTime is how long the slowest holder that would not give up takes over some bytes.
+// fetchTime is how long the slowest holder that would not give up takes over some bytes, with time to begin.
 func fetchTime(bytes int64) time.Duration {
-	return stalledFor + time.Duration(bytes/slowestBytesPerS)*time.Second
+	return max(stalledFor, stalledFor/2+time.Duration(bytes/slowestBytesPerS)*time.Second)
 }
 
 // burdens has, for each box, the bytes of its copysets that have changed hands. They all share its link.
@@ -57,24 +58,46 @@ func (rp *Repairer) isDrainingFrom(set object.Copyset, box roster.Box) bool {
 	return m.Draining && slices.Contains(set.Former, box) && len(set.Former) < maxStalledFormers
 }
 
-// A holdUp is when the planner first had a complaint of the holders which a copyset was given at some position.
+// A holdUp is when the planner first saw the holders which a copyset was given at some position, and first had a complaint of them.
 type holdUp struct {
-	changedAt object.Version
-	since     time.Time
+	changedAt        object.Version
+	seen, complained time.Time
 	// ousted are the latest that it has replaced on complaints. As former holders they would be first in line, and two thieves could take turns.
 	ousted []roster.Box
 }
 
-// hasHadTimeToFetch is isOverdue since the planner's first complaint. A drain does not wait for the holder's other copysets.
-func (rp *Repairer) hasHadTimeToFetch(set object.Copyset, holder, complainant roster.Box) bool {
-	rp.mu.Lock()
+func (rp *Repairer) holdUpLocked(set object.Copyset) holdUp {
 	h := rp.holdUps[set.ID]
 	if h.changedAt != set.ChangedAt {
-		h = holdUp{changedAt: set.ChangedAt, since: time.Now(), ousted: h.ousted[max(0, len(h.ousted)-maxStalledFormers):]}
+		h = holdUp{changedAt: set.ChangedAt, seen: time.Now(), ousted: h.ousted[max(0, len(h.ousted)-maxStalledFormers):]}
 		rp.holdUps[set.ID] = h
 	}
+	return h
+}
+
+// noteHandovers starts the clock of each copyset that has changed hands.
+func (rp *Repairer) noteHandovers(sets []object.Copyset) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	for _, set := range sets {
+		if len(set.Former) > 0 {
+			rp.holdUpLocked(set)
+		}
+	}
+}
+
+// hasHadTimeToFetch is isOverdue since the planner saw the handover, or for a later version since
+// its first complaint. A drain does not wait for the holder's other copysets.
+func (rp *Repairer) hasHadTimeToFetch(set object.Copyset, v object.Version, holder, complainant roster.Box) bool {
+	rp.mu.Lock()
+	h := rp.holdUpLocked(set)
+	h.complained = cmp.Or(h.complained, time.Now())
+	rp.holdUps[set.ID] = h
 	rp.mu.Unlock()
-	waited := time.Since(h.since)
+	waited := time.Since(h.complained)
+	if v < set.ChangedAt {
+		waited = time.Since(h.seen)
+	}
 	return rp.isDrainingFrom(set, complainant) && waited >= fetchTime(set.Bytes) || rp.isOverdue(set, holder, waited)
 }
 

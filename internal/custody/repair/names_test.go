@@ -294,3 +294,30 @@ func TestAStandInsCopyCanBeFoundAtEveryMomentAfterAHeal(t *testing.T) {
 		}
 	})
 }
+
+func TestARescuedCopyThatFindsNoStandInHasTheFirstPossibleOnesPointToIt(t *testing.T) {
+	scenario(t, 9, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := n.Publish(1, 200_000)[0]
+		others := n.Names(rec.Holders...)
+		rescuer := others[0]
+		for _, box := range others[1:] {
+			n.Resize(box, 100_000)
+		}
+		n.GiveDemandCopy(rescuer, rec)
+		time.Sleep(deadline)
+		n.Log.SetLeader(false)
+		for _, box := range rec.Holders {
+			n.Crash(box)
+		}
+		time.Sleep(5 * deadline)
+		if have := without(n.Holding(rec), rec.Holders...); !slices.Equal(have, others[:1]) {
+			t.Fatalf("it is on %v", have)
+		}
+		sample := without(custody.PossibleStandIns(n.Roster(), object.Copyset{ID: rec.Copyset}), rec.Holders...)
+		for _, pointer := range sample[:custody.FloorBoxes] {
+			if listed := n.Box(pointer).FloorHolders(rec); !slices.Contains(listed, rescuer) {
+				t.Errorf("%s points only to %v", pointer, listed)
+			}
+		}
+	})
+}

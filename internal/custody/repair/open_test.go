@@ -65,12 +65,12 @@ func TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind(t *t
 	knownbug.Expect(t, "lagging-box-is-stood-in-for-wholly", symptom)
 }
 
-func TestAStolenStandInIsReplacedWithinTwoMinutesAndTwoForEachMegabyte(t *testing.T) {
+func TestAStolenStandInSlowsARepairByOnlyAboutAMinute(t *testing.T) {
 	scenario(t, 3, 2, func(t *testing.T, n *custodytest.Network) {
 		rec := publishOn(t, n, 1, 1_000_000, "s0-0", "s1-0", "s2-0")[0]
 		n.Steal("s1-1", custodytest.Thief{Says: custody.Lacks, Lacks: map[object.CopysetID]int{rec.Copyset: 1}})
 		n.Crash("s1-0")
-		time.Sleep(deadline + 4*time.Minute)
+		time.Sleep(deadline + 90*time.Second)
 		if holders := without(n.Holding(rec), "s1-0"); len(holders) < custody.FloorBoxes {
 			t.Errorf("it is still only on %v", holders)
 		}

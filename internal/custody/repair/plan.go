@@ -92,6 +92,7 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 	if !p.isPlanner() {
 		return change
 	}
+	p.noteHandovers(sets)
 	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling, Reluctant: p.isReluctant}
 	vacated, givenUp := p.acceptResignations(sets)
 	moves := p.paceOutage(layout.Plan(sets), layout)

@@ -138,7 +138,7 @@ func (rp *Repairer) checkComplaint(ctx context.Context, from roster.Box, c compl
 		return
 	}
 	accused := object.Copyset{Holders: []roster.Box{c.Box}}
-	isOverdue := rp.hasHadTimeToFetch(set, c.Box, from) && rp.isHeldByAny(ctx, set.Names(), rec)
+	isOverdue := rp.hasHadTimeToFetch(set, rec.Version, c.Box, from) && rp.isHeldByAny(ctx, set.Names(), rec)
 	for range 2 { // an honest holder may have finished fetching between the two questions
 		if len(rp.count(ctx, accused, []object.Record{rec})[rec.Version]) > 0 {
 			return

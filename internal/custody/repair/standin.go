@@ -48,6 +48,8 @@ type standInRequest struct {
 	Place      ledger.Place       `cbor:"1,keyasint,omitzero"`
 	Copysets   []object.CopysetID `cbor:"2,keyasint"`
 	InMinority bool               `cbor:"3,keyasint,omitempty"`
+	// OnlyPoint asks the box to make no copies, and to point readers to the asker's.
+	OnlyPoint bool `cbor:"4,keyasint,omitempty"`
 }
 
 // A standIn is when a box was first and last asked, and when last by a box that took itself for the small side of a cut. Not all there do.
@@ -58,6 +60,11 @@ type standIn struct {
 }
 
 func (s *standIn) isAsked() bool { return s != nil && time.Since(s.last) < askedFor }
+
+// wasRecruited reports whether any box but this one has asked.
+func (s *standIn) wasRecruited(self roster.Box) bool {
+	return s != nil && slices.ContainsFunc(s.askers, func(box roster.Box) bool { return box != self })
+}
 
 // terms are for a network of so many boxes.
 func (s *standIn) terms(boxes int) terms {
@@ -175,6 +182,36 @@ func (rp *Repairer) recruitStandIns(ctx context.Context) {
 		}
 		_ = asks.Wait() // none fails
 	}
+	rp.recruitPointers(ctx, short)
+}
+
+// recruitPointers is for copies that were rescued here, which no reader could work out, and which may find
+// no stand-in with room. If no holder is left to point to them, the first possible stand-ins do, since readers ask those.
+func (rp *Repairer) recruitPointers(ctx context.Context, sets []object.Copyset) {
+	wanted := map[roster.Box][]object.CopysetID{}
+	for _, set := range sets {
+		rp.mu.Lock()
+		h := rp.holdings[set.ID]
+		isHidden := h != nil && !h.standingIn.wasRecruited(rp.self.Box) && len(rp.answeringLocked(set.Holders)) == 0
+		rp.mu.Unlock()
+		if !isHidden {
+			continue
+		}
+		boxes := slices.DeleteFunc(custody.PossibleStandIns(rp.cfg.Ledger.Roster(), set), rp.cannotStandIn)
+		for _, box := range boxes[:min(len(boxes), custody.FloorBoxes)] {
+			wanted[box] = append(wanted[box], set.ID)
+		}
+	}
+	var asks errgroup.Group
+	asks.SetLimit(maxChecking)
+	for box, ids := range wanted {
+		asks.Go(func() error {
+			request := standInRequest{Place: rp.cfg.Ledger.Here(), Copysets: ids[:min(len(ids), maxCopysetsListed)], OnlyPoint: true}
+			_, err := call[[]object.CopysetID](ctx, rp, box, peer.KindStandIn, request, probeTimeout)
+			return err
+		})
+	}
+	_ = asks.Wait() // one that is silent is passed over next time
 }
 
 // standIn begins to watch some copysets' holders. It fetches nothing unless it too finds one silent.
@@ -185,7 +222,11 @@ func (rp *Repairer) standIn(ctx context.Context, from roster.Box, request standI
 	inMinority := request.InMinority || rp.inMinority()
 	for _, id := range request.Copysets[:min(len(request.Copysets), maxCopysetsListed)] {
 		set := rp.copyset(id)
-		if set.Versions > 0 && rp.noteAsked(from, set, inMinority) {
+		switch {
+		case set.Versions == 0:
+		case request.OnlyPoint && slices.Contains(custody.PossibleStandIns(rp.cfg.Ledger.Roster(), set), rp.self.Box):
+			rp.cfg.Ledger.HearOfCopies(id, []roster.Box{from})
+		case !request.OnlyPoint && rp.noteAsked(from, set, inMinority):
 			taken = append(taken, id)
 		}
 	}

@@ -2,6 +2,7 @@ package locate
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -103,5 +104,26 @@ func TestSearchesInVainSweepAtABoundedRate(t *testing.T) {
 	}
 	if more := questions[true] - questions[false]; more <= 0 || more > 250 {
 		t.Errorf("with no leader, 100 s of searches put %d more questions", more)
+	}
+}
+
+func TestInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox(t *testing.T) {
+	for _, sites := range []int{100, 1000} {
+		inTown(t, sites, func(t *testing.T, w *town) {
+			w.isLeaderless = true
+			w.repairAndLoseHolders(1, 0)
+			sample := custody.PossibleStandIns(w.members, w.copyset)
+			for _, m := range w.members.Members() {
+				if !slices.Contains(sample, m.Box) {
+					w.holder = m
+				}
+			}
+			for _, pointer := range sample[:custody.FloorBoxes] {
+				w.names[pointer] = []roster.Box{w.holder.Box}
+			}
+			_, _ = w.find(1) // which begins the sweep
+			time.Sleep(time.Second)
+			w.mustFindTheHolder(t)
+		})
 	}
 }

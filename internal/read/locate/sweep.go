@@ -2,6 +2,7 @@ package locate
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,8 @@ import (
 )
 
 // Every stand-in is one of its copyset's sample of boxes, whose size does not depend on the network's.
-// So is each that a rescued copy has recruited. With no leader, each search that is in vain asks a
+// So is each that a rescued copy has recruited, to stand in or else to point to it.
+// With no leader, each search that is in vain asks a
 // few more of those. No read waits for that: the next search asks the boxes that were found.
 
 const (
@@ -81,19 +83,27 @@ func (s *search) sweepOn() {
 				return
 			}
 			put++
-			go s.askInSweep(box, o.set.ID, s.wants[o.want].chunks())
+			go s.askInSweep(box, o.set, s.wants[o.want].chunks())
 		}
 	})
 }
 
-func (l *Locator) askInSweep(box roster.Box, id object.CopysetID, run chunks) {
+func (l *Locator) askInSweep(box roster.Box, set object.Copyset, run chunks) {
 	ctx, cancel := context.WithTimeout(context.Background(), sweepPatience)
 	defer cancel()
 	a, err := l.exchange(ctx, box, peer.Message{Body: wire.Encode(question{run})})
-	if err != nil || len(a.Of) == 0 || len(a.Of[0].Chunks) == 0 {
+	if err != nil || len(a.Of) == 0 {
 		return
 	}
-	l.sweeps.update(id, func(w *sweep) {
+	if len(a.Of[0].Chunks) == 0 {
+		isNamed := func(box roster.Box) bool { return slices.Contains(set.Names(), box) }
+		unnamed := slices.DeleteFunc(a.Of[0].Instead, isNamed)
+		if len(unnamed) == 0 {
+			return
+		}
+		box = unnamed[rand.N(len(unnamed))] // only one, or a liar could displace every find
+	}
+	l.sweeps.update(set.ID, func(w *sweep) {
 		if !slices.Contains(w.finds, box) {
 			w.finds = append([]roster.Box{box}, w.finds[:min(len(w.finds), maxFinds-1)]...)
 		}
