@@ -23,6 +23,7 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [undo-origins-trash-and-floods](undo-origins-trash-and-floods.md): those mechanisms, and retries across deploys, on real boxes
 - [late-boxes](late-boxes.md): real boxes that are far behind, by every door, in mid-upgrade, in a crowd and in a second cut
 - [stewards-beats-and-format-6](stewards-beats-and-format-6.md): real boxes whose stewards fail, in an upgrade, a recovery and with no leader
+- [the-labs-judges](the-labs-judges.md): whether each judge is as strict as at `3984dbec`, and the looser tests that were restored
 - [late-boxes-limits-and-changed-tests](late-boxes-limits-and-changed-tests.md): what a late box remembers, the last two limits, and the tests that changed since `ba784d13`
 - [expect-packs-and-write-offs](expect-packs-and-write-offs.md): expected content through rot, redeploys and sick disks; packs that shrink; undo in mid-upgrade
 - [small-copies-snapshots-and-parking](small-copies-snapshots-and-parking.md): power cuts in mid-upgrade, syncs that fail, write-offs during a snapshot, and the order of writes in a long line
