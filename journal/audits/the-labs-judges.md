@@ -14,7 +14,8 @@ An independent check, by reading each removed line up to `321bb46c`. No rule of 
 | `lab/sim`: `mayHold` | Any trusted box's having missed a failed upload's end excused every box's file. | **Was looser.** It is again the box's own. |
 | `lab/sim`: rot in demand copies | Every block rotted, so rot was never met after an answer had begun. | **Was looser.** Half of the faults now rot one block in 37. |
 
-The sparse rot changed what 300 seeds do, and seed 266 then failed. A pack that was removed to make room came back after a power cut, and the start overfilled the disk as it restored a floor copy. That removal is now synced.
+The sparse rot changed what 300 seeds do, and seed 266 then failed. A floor file that had been removed came back after a power cut, and the start overfilled the disk as it restored a logged copy that had taken its room.
+The log now syncs removals first, but only when less room is free than they gave back. The first guess, that it was a removed pack, was wrong, though a pack could do the same, and that removal is now synced too.
 
 ## The looser tests of [the earlier check](late-boxes-limits-and-changed-tests.md)
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -17,6 +18,8 @@ const reclaimTries = 8
 // holds at peak. Floor copies come first, and demand copies have the rest.
 type Budget struct {
 	allowed, blockBytes int64
+	// freed counts all the bytes that floor and kept copies have given back.
+	freed atomic.Int64
 
 	mu    sync.Mutex
 	usage Usage
@@ -201,6 +204,7 @@ func (b *Budget) Usage() Usage {
 func (b *Budget) addFloor(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.freed.Add(max(0, -n))
 	b.usage.Floor += n
 	switch n {
 	case b.presumedBytes():

@@ -72,6 +72,7 @@ type copyLog struct {
 	// Reads are answered from there until a settling can.
 	unrestored sync.Map
 	unsynced   unsyncedReplays
+	removals   removals
 
 	mu sync.Mutex // never held across I/O
 	// active changes only in the writers' turn. It is nil if none could be begun.

@@ -529,3 +529,19 @@ func TestACopyThatAStartRestoresAndCannotSyncDoesNotCount(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartThatRestoresACopyDoesNotOverfillTheDiskBesideARemovedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1500
+		disk := storetest.New(1 << 30)
+		floor := open(t, disk.Mount(), limit)
+		removed, _ := mustSave(t, floor, 1, 1000)
+		must(t, floor.Remove(removed.Upload))
+		rec, _ := mustSave(t, floor, 2, 1000)
+		disk.LosePower(false)
+		must(t, open(t, disk.Mount(), limit).Verify(rec))
+		if used := disk.Used(); used > limit {
+			t.Errorf("the disk has %d bytes", used)
+		}
+	})
+}

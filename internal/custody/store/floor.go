@@ -75,6 +75,7 @@ func OpenFloor(disk Disk, budget *Budget) (*Floor, error) {
 	}
 	f.clearStaging()
 	f.copyLog = newCopyLog(f.disk, &f.faults, func() error { return f.sidecars.sync() })
+	f.copyLog.removals.budget = budget
 	f.disk.copyLog.Store(nil)
 	logged, err := f.copyLog.replay()
 	if err != nil {

@@ -53,6 +53,7 @@ func (b *Budget) ReserveKept(n int64) bool {
 func (b *Budget) AddKept(n int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.freed.Add(max(0, -n))
 	b.usage.Kept += n
 }
 

@@ -57,7 +57,7 @@ func BeginMove(disk Disk, c StagedCopy) (*Move, error) {
 // log reports whether the log has taken the copy, with a sidecar.
 func (m *Move) log(side sidecar) bool {
 	l := m.disk.copyLog.Load()
-	if l == nil || !l.isAllowed() || !IsSmall(m.Size) || l.letGo(m.To) != nil {
+	if l == nil || !l.isAllowed() || !IsSmall(m.Size) || l.letGo(m.To) != nil || l.removals.syncIfRoomIsReused(m.disk) != nil {
 		return false
 	}
 	content := make([]byte, m.Size)

@@ -183,6 +183,9 @@ func (w *Watchdog) Remove(path string) error {
 	if err := w.copyLog.Load().letGo(path); err != nil {
 		return err
 	}
+	if l := w.copyLog.Load(); l != nil {
+		l.removals.note(path)
+	}
 	defer w.time(path)()
 	return w.Disk.Remove(path)
 }
