@@ -16,6 +16,8 @@ An independent check, by reading each removed line up to `321bb46c`. No rule of 
 
 The sparse rot changed what 300 seeds do, and seed 266 then failed. A floor file that had been removed came back after a power cut, and the start overfilled the disk as it restored a logged copy that had taken its room.
 The log now syncs removals first, but only when less room is free than they gave back. The first guess, that it was a removed pack, was wrong, though a pack could do the same, and that removal is now synced too.
+Then seed 188 failed. A start on a full disk could not save a logged intent, and dropped it. The file was adopted with no name, and again under its name from another box, which left the first record with no copy.
+Such an intent is now kept in memory, and saved when there is room.
 
 ## The looser tests of [the earlier check](late-boxes-limits-and-changed-tests.md)
 

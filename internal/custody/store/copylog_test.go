@@ -545,3 +545,22 @@ func TestAStartThatRestoresACopyDoesNotOverfillTheDiskBesideARemovedOne(t *testi
 		}
 	})
 }
+
+func TestAnIntentThatAStartHasNoRoomForIsSavedLater(t *testing.T) {
+	withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
+		rec, content := version(1, 1000)
+		intent := []byte("signed")
+		must(t, saveWith(floor, rec, content, intent))
+		disk.LosePower(false)
+		disk.RefuseChanges(syscall.ENOSPC)
+		floor = open(t, disk.Mount(), 1<<30)
+		meanwhile := floor.Intent(rec.Upload)
+		disk.RefuseChanges(nil)
+		floor.Tidy()
+		disk.LosePower(false)
+		later := open(t, disk.Mount(), 1<<30).Intent(rec.Upload)
+		if !bytes.Equal(meanwhile, intent) || !bytes.Equal(later, intent) {
+			t.Errorf("the intent is %q, and later %q", meanwhile, later)
+		}
+	})
+}

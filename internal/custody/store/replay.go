@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"harborline.example/tidewater/internal/object"
 )
 
 // replay takes over the segments that the last process left, puts back the files that a power cut
@@ -90,7 +92,25 @@ func (f *Floor) restoreSidecars(logged []sidecar) error {
 	if len(logged) == 0 {
 		return nil
 	}
-	return f.sidecars.put(logged...)
+	err := f.sidecars.put(logged...)
+	if err != nil {
+		for _, s := range logged {
+			f.sidecars.unsaved.Store(s.Upload, s)
+		}
+	}
+	return err
+}
+
+// saveUnsavedSidecars tries those again that the start could not save. Without its intent, a file of unknown fate would lose its name.
+func (f *Floor) saveUnsavedSidecars() error {
+	for upload := range f.sidecars.unsaved.Range {
+		err := f.amendSidecar(upload.(object.UploadID), func(*sidecar) bool { return true })
+		if err != nil && f.find(upload.(object.UploadID)).exists() {
+			return err
+		}
+		f.sidecars.unsaved.Delete(upload)
+	}
+	return nil
 }
 
 func isFloorPath(name string) bool { return path.Dir(name) == floorDir || path.Dir(name) == encodedDir }

@@ -34,6 +34,9 @@ type frame struct {
 }
 
 type sidecarLog struct {
+	// unsaved has, by upload, those that a start found in the log of small copies, and could not write.
+	unsaved sync.Map
+
 	disk  Disk
 	index *index
 	// damaged are the segments that could not be read whole at the start. No compaction touches them.
@@ -140,6 +143,9 @@ func (l *sidecarLog) get(upload object.UploadID) sidecar {
 		if s, err := wire.DecodeRow[sidecar](intact[frameHeaderBytes:]); err == nil {
 			return s
 		}
+	}
+	if s, isUnsaved := l.unsaved.Load(upload); isUnsaved {
+		return s.(sidecar)
 	}
 	return sidecar{Upload: upload}
 }

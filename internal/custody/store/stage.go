@@ -298,6 +298,7 @@ func (f *Floor) Tidy() {
 	syncRemovals := func() error { return errors.Join(f.disk.SyncDir(floorDir), f.disk.SyncDir(encodedDir)) }
 	if !f.Stalled() {
 		f.faults.note(f.copyLog.tidy())
+		f.faults.note(f.saveUnsavedSidecars())
 		f.faults.note(f.sidecars.compact(syncRemovals))
 	}
 	f.mu.Lock()
