@@ -476,14 +476,24 @@ func TestRotInTheLogIsReportedAndCostsOnlyTheCopyThatItIsIn(t *testing.T) {
 }
 
 func TestRotInTheLastCopyOfTheLogIsAFaultAndATornEndIsNot(t *testing.T) {
+	flip := func(log []byte) []byte {
+		log[len(log)-100] ^= 1
+		return log
+	}
+	unwrite := func(from, to int) func([]byte) []byte {
+		return func(log []byte) []byte {
+			clear(log[from:min(to, len(log))])
+			return log
+		}
+	}
 	for name, c := range map[string]struct {
 		damage func([]byte) []byte
 		isRot  bool
 	}{
-		"a bit flips":             {damage: func(log []byte) []byte { log[len(log)-100] ^= 1; return log }, isRot: true},
+		"a bit flips":             {damage: flip, isRot: true},
 		"it is cut short":         {damage: func(log []byte) []byte { return log[:len(log)-100] }},
-		"a sector is not written": {damage: func(log []byte) []byte { clear(log[3072:3584]); return log }},
-		"its end is not written":  {damage: func(log []byte) []byte { clear(log[3072:]); return log }},
+		"a sector is not written": {damage: unwrite(3072, 3584)},
+		"its end is not written":  {damage: unwrite(3072, 1<<20)},
 	} {
 		withFloor(t, func(t *testing.T, disk *storetest.Disk, floor *store.Floor) {
 			first, _ := mustSave(t, floor, 1, 2000)
