@@ -64,6 +64,7 @@ func (m *Machine) Arrived(c Chunk, now time.Duration) {
 	if !a.Mate && j.chunk != ChunkHashes { // those are so short that they slip through a full link
 		m.senders[a.Box] = now
 		m.flow.arrived(a, now)
+		m.ration.noteChunk(a, j.bytes(), now)
 	}
 	if a.open {
 		if a.usesUplink() {

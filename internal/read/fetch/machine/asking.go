@@ -118,6 +118,7 @@ func (m *Machine) unqueue(j *job) {
 		j.queued = false
 		m.ready = slices.DeleteFunc(m.ready, is)
 		m.held = slices.DeleteFunc(m.held, is)
+		m.ration.waiting = slices.DeleteFunc(m.ration.waiting, is)
 	}
 }
 
@@ -137,7 +138,10 @@ func (m *Machine) launch(now time.Duration) {
 	for len(m.ready) > 0 {
 		j := m.ready[0]
 		m.ready = m.ready[1:]
-		if from, ok := c.choose(j); ok && from.usesUplink() && j.priority != Start && len(j.waiters) > 0 {
+		from, ok := c.choose(j)
+		if ok && from.usesUplink() && c.isRationed(j) {
+			m.ration.waiting = append(m.ration.waiting, j)
+		} else if ok && from.usesUplink() && j.priority != Start && len(j.waiters) > 0 {
 			j.turn = m.turnOf(j, now)
 			at, _ := slices.BinarySearchFunc(m.held, j.turn+1, func(other *job, turn time.Duration) int { return int(other.turn - turn) })
 			m.held = slices.Insert(m.held, at, j)
@@ -145,6 +149,7 @@ func (m *Machine) launch(now time.Duration) {
 			c.proceed(j, from, ok)
 		}
 	}
+	c.releaseRation()
 	c.release()
 }
 
@@ -257,7 +262,7 @@ func (c *chooser) noteIgnored(a *attempt) {
 //
 // A hedge that wins is given back, since the delay was not this box's or its uplink's.
 func (c *chooser) noteOvertaken(j *job, winner *attempt) {
-	if winner.isPaidHedge && j.asking() {
+	if winner.isPaidHedge && j.asking() && len(c.ration.waiting) == 0 {
 		c.hedges = max(0, c.hedges-1)
 	}
 	for i := range j.attempts {

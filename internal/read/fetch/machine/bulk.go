@@ -7,7 +7,7 @@ import (
 
 // A site's boxes share one uplink. A box tells the others when bulk that it has asked for will hold
 // the link, and fits its own into the gaps. Guesses fall evenly on the boxes, so those need no
-// word: each box keeps to its part of the link. A start is never held back. It finds the way clear
+// word: each box keeps to its part of the link. A start is not held back. It finds the way clear
 // because bulk builds little queue, and because while starts are likely, prefetches leave half of the link idle.
 
 const (
@@ -157,6 +157,8 @@ func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Durati
 func (c *chooser) release() {
 	var passed []*version
 	var isWaiting [Background + 1]bool
+	isWaiting[Soon] = len(c.ration.waiting) > 0
+	isWaiting[Background] = isWaiting[Soon]
 	for at, queue := 0, ownQueue/2; at < len(c.held) && len(passed) < maxPassedOver; {
 		j := c.held[at]
 		givesWay := j.priority == Soon || j.isGuess()

@@ -23,7 +23,7 @@ const ChunkHashes = -1
 type Priority uint8
 
 const (
-	Start      Priority = iota // a reader is waiting to begin, so it is never held back
+	Start      Priority = iota // a reader is waiting to begin, so only a choked uplink holds it back
 	Rest                       // the rest of a read
 	Soon                       // a start that is about to be read
 	Deep                       // far into a long read, which gives way to short ones
@@ -182,6 +182,7 @@ type Machine struct {
 	uplink      uplink
 	site        siteBudget
 	flow        flow
+	ration      ration
 	// senders has when each box last sent bytes that it was asked for. A site-mate's count only if they are right.
 	senders map[roster.Box]time.Duration
 	// ignoredBy has when each box was first given up on or overtaken, that was running and has answered nothing since.

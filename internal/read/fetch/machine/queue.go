@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// The starts of reads are asked for at once, and a request can't be called off. So a burst can queue on a thin uplink for
+// The starts of reads are asked for at once, until they are rationed, and a request can't be called off. So a burst can queue on a thin uplink for
 // many seconds, with every probe's and question's answer behind it. Whatever is then asked of a second box only lengthens the queue.
 // What tells that from a cut is that the link keeps bringing what was asked for, and brings none of it promptly.
 // One box's connections can take all of the link, so a box that sees this tells its site-mates.
@@ -55,9 +55,13 @@ type flow struct {
 	jam                  jam
 }
 
+func (a *attempt) isPrompt(arrived time.Duration) bool {
+	return arrived-a.sent <= a.Setup+promptTrips*a.RTT+promptSlack
+}
+
 func (f *flow) arrived(a *attempt, now time.Duration) {
 	f.last = now
-	isPrompt := now-a.sent <= a.Setup+promptTrips*a.RTT+promptSlack
+	isPrompt := a.isPrompt(now)
 	if isPrompt {
 		f.promptAt = now
 		f.promptDue = max(f.promptDue, a.sent+a.RTT)

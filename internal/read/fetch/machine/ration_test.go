@@ -1,0 +1,85 @@
+package machine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// choked has just had a chunk that took two seconds.
+func choked(t *testing.T) *script {
+	s := play(t, near)
+	s.want("ann", Start, 0).effects()
+	s.now += 2 * time.Second
+	s.send("near", 0, bytesOf(0)).effects()
+	return s
+}
+
+// read wants the first chunk of a version of its own.
+func (s *script) read(v object.Version, size int64) {
+	rec := object.Record{Version: v, Size: size, Root: object.Sum(bytesOf(0)[:size])}
+	hashes, _ := rec.InlineChunkHashes()
+	s.Want(Want{Waiter: v, Record: rec, Priority: Start}, hashes, s.now)
+}
+
+func (s *script) askedVersions() (versions []object.Version) {
+	for _, ask := range s.Flush(s.now).Asks {
+		versions = append(versions, ask.Version)
+	}
+	return versions
+}
+
+func (s *script) answer(v object.Version) {
+	s.Arrived(Chunk{From: "near", Version: v, Data: bytesOf(0), Hash: object.Sum(bytesOf(0))}, s.now)
+}
+
+func TestOnAChokedUplinkStartsWaitInTheBoxAndTheNewestGoesFirst(t *testing.T) {
+	s := choked(t)
+	for v := range object.Version(100) {
+		s.read(1000+v, object.ChunkBytes)
+	}
+	if asked := s.askedVersions(); !slices.Equal(asked, []object.Version{1099, 1098}) {
+		t.Fatalf("it asked for %v", asked)
+	}
+	s.Leave(object.Version(1097), 1097, 0)
+	s.now += 400 * ms
+	s.answer(1099)
+	if asked := s.askedVersions(); !slices.Equal(asked, []object.Version{1096}) {
+		t.Errorf("once one had come, and one reader had left, it asked for %v", asked)
+	}
+}
+
+func TestRationingEndsInAFewRoundTripsOnceTheUplinkIsClear(t *testing.T) {
+	s := choked(t)
+	for v := range object.Version(500) {
+		s.read(1000+v, object.ChunkBytes)
+	}
+	for range 10 {
+		asked := s.askedVersions()
+		s.now += near.RTT
+		for _, v := range asked {
+			s.answer(v)
+		}
+	}
+	s.idle()
+}
+
+func TestASourceThatSendsNothingDoesNotUseUpTheRationForLong(t *testing.T) {
+	s := choked(t)
+	for v := range object.Version(10) {
+		s.read(1000+v, object.ChunkBytes)
+	}
+	s.askedVersions()
+	s.now += rationedQueue
+	trial := s.askedVersions()
+	if len(trial) != 1 {
+		t.Fatalf("with no room it asked for %v", trial)
+	}
+	s.now += near.RTT
+	s.answer(trial[0])
+	if asked := s.askedVersions(); len(asked) < 2 {
+		t.Errorf("once that had come promptly, it asked for %v", asked)
+	}
+}
