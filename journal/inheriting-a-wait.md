@@ -1,0 +1,70 @@
+# Inheriting a wait
+
+## The problem
+
+In [the second run of 4,000 boxes](where-the-time-goes.md#the-second-table-7ba041e7) 4.4% of reads failed, and the median machine's calm p99 was 430 ms.
+These findings are from one read in fifty, the boxes' counters, and 138 profiles.
+
+| finding | figure |
+| --- | --- |
+| Reads failed where the CPU was. | Before any box was slowed on purpose, 90% of the reads that a running box failed were on 11 of the 108 machines. Most of those had lost half of their time or more. |
+| There the gate refused nearly everything. | On one, 96% of refusals were the gate's, and 97% of reads failed. Each box was offered ten a second, and had 4.5% of a core where it had used 4.5 to 5.3. The machine stayed saturated. |
+| Healthy boxes waited on other sites, and not on site-mates. | On the 38 least busy machines, the p99 of a small read was 11 ms from the box, 55 from the site and 1,234 from another site. |
+| Half of those waits were for new versions. | 244 of the 471 small far reads that took over 300 ms were of a version under 3 s old, though those were 5% of them. Their median was 100 to 550 ms, by age, against 32. |
+| Those had thin holders. | Up to 500 sites asked three boxes for each. One on 25 Mbit/s sent 19 for 80 s on end. A start, or an object of one chunk, was never pointed elsewhere. |
+| The other half were probably starved holders and relays. | A site that is starved whole has no outlier, and a reader has no connection by which to learn of it. A healthy box hedged 7% of its chunks, where the budget is 4%. The sample does not name a read's source. |
+| The busiest publisher waited for starved holders. | Its median reached 8.4 s while its quickest tenth took 0.3. A straggler's allowance was multiplied by the uploads under way, which included those that it held up. |
+| Thin downlinks jammed. | One site of 25 Mbit/s was full for 247 s, and for 50 s after its last rider. It made 100 handshakes a second meanwhile. |
+| Starved and starting boxes shook hands 10 to 40 times a second. | By the code, every box that had found a site silent dialled it, up to twice a second. |
+| Trusted holders surveyed all in every second. | By the code, one moved version among a tick's was enough. |
+
+**Wrong guesses.** Slow leads and a holder's word were not the tail: the first are the 55 ms, and only one read in a hundred is long enough to need the second.
+A small object was already one request and one answer on each hop. Its 74 messages a second are ten far chunks, of which about two are a reader's, each over two relays.
+
+## What changed
+
+Each figure is one run on a crowded machine. The changes within a row were not timed apart.
+
+| change | trial | before | after |
+| --- | --- | --: | --: |
+| The gate holds up and refuses nothing under 100 reads a second, counted by chunks. Late boxes are gone round, as below. | *starved:* reads that failed at those boxes | 75% | 12% |
+| And a late box allows each answer four of its own lags before it probes or hedges. | the same: the median wait, s | 9.6 | 3.8 |
+| A start goes to eight sites a second, or to 20 ms of the uplink, and the rest are pointed at those. | *crowd,* read 0.9 s after the publish begins: p99, ms | 910 | 19 |
+| | read after 0.3 s | 3,232 | 108 |
+| A choked uplink's starts are rationed. | *jam:* reads that failed | 19% | 2.2% |
+| | MB that crossed, and MB served | 170, 95 | 123, 103 |
+| A holder that says that it is late is not excused by the uploads under way. | simulated, 40 publishes a second: those of 400 that took over 2 s | 221 | 0 |
+| Moved versions share a survey. | by the rule: questions a second for moves, among 96 trusted holders | 96 | 11 |
+| A silent site that nothing awaits is probed once in 10 ms for each box of the network. | by the rule: dials a second at that site, at most | about 330 | 100 |
+
+- *Starved* is 64 real boxes with the target's reads and 50 publishes a second. For 35 s, 29 of them share one core with 36 busy loops, and get half of what they use. With 18 loops neither build failed a read.
+  The sites with the most readers still fall behind the ledger, since the reads that wait for it take a third of their CPU.
+- *Crowd* is 100 sites of one real box, on 25 Mbit/s, which all read each of two new versions a second, of 20 to 60 KB. Most of the gain is that guesses, which are spread too, now arrive in time.
+- *Jam* is a site of six real boxes on 12 Mbit/s, whose reads all miss. They want twice the link for 20 s, and then 0.6 of it. The old build was no better 60 s later. The new one clears its backlog in 45 to 55 s.
+
+### A box says that it is late
+
+It tells whoever has just brought it a request, so the word costs nothing on idle connections. A relay that has the word turns requests back to their senders, who ask another holder and may insist.
+A hedge that wins is given back to the budget. The healthy boxes' waits in *starved* varied more between runs than between builds, so **neither has shown a gain on real boxes.**
+
+Set aside: telling every connection, which is 144 messages from a box that is late already; and having a gateway tell its site-mates, which grows with the network.
+The word moves no role. As a verdict of *slow* it would have had a busy hour reshuffle parents and leads.
+
+### Rationing
+
+The first form took any prompt chunk to mean that the link was clear. Small chunks slip past the large ones of other connections, so it kept ending: 6.3% failed, and the site was still late after 60 s.
+Now only a large chunk shows that, small objects pass while any chunk is prompt, and guesses wait. Sparing questions a dial, while starts take over 3 s, did not help by itself: 20% failed.
+
+A burst that comes all at once is still asked for whole, since nothing has yet shown the queue.
+
+## The lab
+
+The preload's last 200 s were one machine that had lost 56% of its time. What is left after three minutes now goes through other machines.
+
+A machine's theft in the trial foretold little of that in the run (r = 0.32). In a model with each machine's worst 30 s, dealing evenly overloaded 14 machines and dealing by the trial 9, so the plan stays.
+The links' relay already sleeps between batches and makes one read and one write for a packet. Only fewer messages will lighten it.
+
+## Not done
+
+An ordinary box's profile is flat: the ledger 21%, placement about 15%, the scheduler 9%, and sending 7%. Nothing here makes a calm box cheaper.
+The leader's 1,200 messages a second, once it had left the busiest publisher, were 456 of Raft and 282 surveys. Raft's go by the publishes, and not by the boxes.
