@@ -141,6 +141,8 @@ func (b *box) measureMesh(p *metrics.Page) {
 	p.Counter("peer_handshakes_total", "Connections opened, by this box or to it.", uint64(mesh.Handshakes))
 	p.Counter("peer_relayed_calls_total", "Calls made over other boxes' warm connections.", uint64(mesh.Relayed))
 	p.Flag("undialable", "1 while other sites can't dial this box, as behind NAT.", b.whereabouts.status().Undialable)
+	p.Gauge("floating_addresses", "Floating addresses that this box holds.", float64(len(b.floats.Held())))
+	p.Gauge("floating_connections_listed", "Site-mates' connections that it would reset on taking over.", float64(b.floats.Listed()))
 	p.Gauge("home_wards", "Boxes that can't be dialled, and are reached through this one.", float64(mesh.Wards))
 	p.Gauge("home_splices", "Connections between two such boxes that this one carries.", float64(mesh.Splices))
 	p.Counter("home_spliced_bytes_total", "Bytes that it has carried on them.", uint64(mesh.SplicedBytes))

@@ -22,11 +22,12 @@ func (b *box) wireSteering() error {
 	isForRiders := func() bool { return b.readyAt(b.ledger.Status()) && !b.ledger.MayBeSecondLedger() }
 	web, _ := netip.ParseAddrPort(b.ports.web.Addr().String()) // a TCP listener's always parses
 	b.floats = floating.New(floating.Config{
-		Net:    b.mesh,
-		Roster: b.ledger.Roster,
-		Ready:  isForRiders,
-		Link:   floating.ThisHost{Listening: web.Addr().Unmap()},
-		Log:    b.log,
+		Net:         b.mesh,
+		Roster:      b.ledger.Roster,
+		Ready:       isForRiders,
+		Connections: b.ports.connectionsAt,
+		Link:        floating.ThisHost{Listening: web.Addr().Unmap()},
+		Log:         b.log,
 	})
 	b.addAt(roles, "floating addresses", b.floats.Run)
 	b.directory = steer.New(steer.Config{
@@ -55,6 +56,14 @@ func (b *box) wireSteering() error {
 	responder.HTTP3Port = b.http3Port
 	b.add("DNS", func(ctx context.Context) error { return b.ports.dns.Serve(ctx, responder) })
 	return nil
+}
+
+func (p *ports) connectionsAt(address netip.Addr) (all []floating.Connections) {
+	for _, port := range p.forRiders() {
+		listening, _ := netip.ParseAddrPort(port.Addr().String()) // a TCP listener's always parses
+		all = append(all, floating.Connections{At: netip.AddrPortFrom(address, listening.Port()), Riders: port.Limiter().ClientsAt(address)})
+	}
+	return all
 }
 
 // steered lists the names that this box answers DNS for, as its Health has them.

@@ -40,6 +40,8 @@ type Link interface {
 	Hold(netip.Addr, time.Duration) error
 	// Announce tells the neighbours that an address is here.
 	Announce(netip.Addr) error
+	// Prompt has riders find out that their connections to an address, which is now here, have died.
+	Prompt(Connections) error
 	// Release ends a Hold early.
 	Release(netip.Addr) error
 }
@@ -49,8 +51,10 @@ type Config struct {
 	Net    peer.Network
 	Roster func() *roster.Roster
 	Ready  func() bool
-	Link   Link
-	Log    *slog.Logger
+	// Connections lists those that riders have to this box, at an address.
+	Connections func(netip.Addr) []Connections
+	Link        Link
+	Log         *slog.Logger
 }
 
 // A Holder is one box's part in holding its site's floating addresses.
@@ -65,6 +69,9 @@ type Holder struct {
 	unable    map[netip.Addr]error
 	mates     map[roster.Box]*mate
 	tenancies map[netip.Addr]*tenancy
+	// watchers has when each site-mate last asked this box, and lists what site-mates have said of their riders.
+	watchers map[roster.Box]time.Time
+	lists    map[listKey]list
 }
 
 // A mate is what a watched box last said.
@@ -77,10 +84,14 @@ type mate struct {
 
 // New makes a Holder, and has it answer site-mates.
 func New(cfg Config) *Holder {
-	h := &Holder{cfg: cfg, mates: map[roster.Box]*mate{}, tenancies: map[netip.Addr]*tenancy{}}
-	wire.Handle(cfg.Net, peer.KindFloating, func(context.Context, roster.Member, struct{}) ([]netip.Addr, error) {
+	h := &Holder{cfg: cfg, mates: map[roster.Box]*mate{}, tenancies: map[netip.Addr]*tenancy{}, watchers: map[roster.Box]time.Time{}, lists: map[listKey]list{}}
+	wire.Handle(cfg.Net, peer.KindFloatingRiders, h.hearList)
+	wire.Handle(cfg.Net, peer.KindFloating, func(_ context.Context, from roster.Member, _ struct{}) ([]netip.Addr, error) {
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		if from.Site == cfg.Net.Self().Site {
+			h.watchers[from.Box] = time.Now()
+		}
 		return h.able, nil
 	})
 	return h
@@ -159,6 +170,8 @@ func (h *Holder) reviewShare(ctx context.Context, r ring, last share) share {
 	defer h.mu.Unlock()
 	now := r.shareOf(h.cfg.Net.Self().Box, h.ableTo)
 	maps.DeleteFunc(h.mates, func(_ roster.Box, m *mate) bool { return !m.isAsking && time.Since(m.asked) > silentAfter })
+	maps.DeleteFunc(h.watchers, func(_ roster.Box, asked time.Time) bool { return time.Since(asked) > silentAfter })
+	maps.DeleteFunc(h.lists, func(_ listKey, l list) bool { return time.Since(l.heard) > listLasts })
 	for _, box := range now.watched {
 		h.ask(ctx, box)
 	}
@@ -173,7 +186,7 @@ func (h *Holder) reviewShare(ctx context.Context, r ring, last share) share {
 	for address, isHome := range now.isHome {
 		_, wasOurs := last.isHome[address]
 		if h.tenancies[address] == nil && (wasOurs || isHome) {
-			t := &tenancy{address: address, link: h.cfg.Link, log: h.cfg.Log}
+			t := &tenancy{address: address, holder: h, link: h.cfg.Link, log: h.cfg.Log}
 			var life context.Context
 			life, t.end = context.WithCancel(ctx)
 			t.isHome.Store(isHome)

@@ -33,6 +33,8 @@ type lan struct {
 	mu    sync.Mutex
 	hosts []*host
 	rider map[netip.Addr]*host
+	// connected has the process to which the rider, who only waits, has a connection at each address.
+	connected map[netip.Addr]*life
 	// stranger is an address that some other machine has.
 	stranger netip.Addr
 }
@@ -59,7 +61,7 @@ type life struct {
 }
 
 func newLAN(t *testing.T, seed uint64, boxes, floats int) *lan {
-	l := &lan{t: t, world: peertest.New(seed), rider: map[netip.Addr]*host{}}
+	l := &lan{t: t, world: peertest.New(seed), rider: map[netip.Addr]*host{}, connected: map[netip.Addr]*life{}}
 	var members []roster.Member
 	for i := range boxes {
 		l.hosts = append(l.hosts, &host{name: roster.Box(fmt.Sprintf("arena-%03d", i)), leases: map[netip.Addr]time.Time{}})
@@ -92,7 +94,7 @@ func (l *lan) start(h *host) {
 		return is
 	}
 	net := l.world.Add(roster.Member{Box: h.name, Site: "arena"})
-	p.holder = New(Config{Net: net, Roster: func() *roster.Roster { return l.members }, Ready: ready, Link: p, Log: slog.New(slog.DiscardHandler)})
+	p.holder = New(Config{Net: net, Roster: func() *roster.Roster { return l.members }, Ready: ready, Connections: p.connections, Link: p, Log: slog.New(slog.DiscardHandler)})
 	ctx, stop := context.WithCancel(l.t.Context())
 	p.stop = stop
 	l.locked(func() { h.life = p })
@@ -143,6 +145,28 @@ func (p *life) Announce(address netip.Addr) error {
 	p.do(func() {
 		if p.host.side == 0 {
 			p.rider[address] = p.host
+		}
+	})
+	return nil
+}
+
+// connections has the rider connected to whichever box it sends an address to.
+func (p *life) connections(address netip.Addr) (all []Connections) {
+	p.do(func() {
+		if p.connected[address] == nil && p.rider[address] == p.host && p.host.has(address) {
+			p.connected[address] = p
+		}
+		if p.connected[address] == p {
+			all = []Connections{{At: netip.AddrPortFrom(address, 443), Riders: []netip.AddrPort{netip.MustParseAddrPort("192.168.1.99:50000")}}}
+		}
+	})
+	return all
+}
+
+func (p *life) Prompt(c Connections) error {
+	p.do(func() {
+		if address := c.At.Addr(); p.rider[address] == p.host && p.connected[address] != p {
+			delete(p.connected, address)
 		}
 	})
 	return nil
@@ -245,13 +269,36 @@ func TestEachAddressIsOnOneReadyBoxSoonAfterAnyFaultOrHeal(t *testing.T) {
 	}
 }
 
+func TestAWaitingRiderIsPromptedWhenItsAddressMovesAndWhenItMovesBack(t *testing.T) {
+	for _, fault := range []string{"a kill", "a stop", "a pause", "unreadiness"} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newLAN(t, 1, 4, 4)
+			isWithHolders := func(after string) {
+				l.settles(after)
+				l.locked(func() {
+					for _, address := range l.floats {
+						if l.connected[address] != l.rider[address].life {
+							t.Errorf("after %s, the rider still waits for a box that has lost %v", after, address)
+						}
+					}
+				})
+			}
+			isWithHolders("the start")
+			mend := l.strike(fault, l.hosts[1:2])
+			isWithHolders(fault)
+			mend()
+			isWithHolders("the end of " + fault)
+		})
+	}
+}
+
 func TestAStadiumsBoxesEachHoldOneAddressAndAskOneSiteMateAtMost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLAN(t, 1, 60, 60)
 		l.settles("the start")
 		asked := map[[2]roster.Box]bool{}
 		l.world.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
-			l.locked(func() { asked[[2]roster.Box{from, to}] = true })
+			l.locked(func() { asked[[2]roster.Box{min(from, to), max(from, to)}] = true })
 			return true
 		})
 		l.settles("nothing")

@@ -31,6 +31,7 @@ var errAnswered = errors.New("another machine answers for it")
 // A tenancy is one box's effort to hold one address, for as long as that is in its share.
 type tenancy struct {
 	address netip.Addr
+	holder  *Holder
 	link    Link
 	log     *slog.Logger
 	end     context.CancelFunc
@@ -111,6 +112,12 @@ func (t *tenancy) hold(ctx context.Context) error {
 	t.log.Info("holding a floating address", "address", t.address)
 	defer t.release()
 	checked := time.Now()
+	// Prompts have a goroutine of their own, so that thousands of them never hold up the lease.
+	prompting, stop := context.WithCancel(ctx)
+	var riders sync.WaitGroup
+	defer riders.Wait()
+	defer stop()
+	riders.Go(func() { t.tendRiders(prompting) })
 	for turn := 0; ; turn++ {
 		switch {
 		case turn < firstAnnouncements:
@@ -133,6 +140,22 @@ func (t *tenancy) hold(ctx context.Context) error {
 	}
 }
 
+// tendRiders lists this box's connections, and prompts the riders of any that another box has listed.
+// It does that twice, since the first may be lost, or come before the announcement.
+func (t *tenancy) tendRiders(ctx context.Context) {
+	var again []Connections
+	for pause := renewEvery; sleep.Tick(ctx, pause); pause = listEvery {
+		t.holder.tellSuccessors(t.address, false)
+		taken := t.holder.takeLists(t.address)
+		for _, c := range append(again, taken...) {
+			if err := t.link.Prompt(c); err != nil {
+				t.log.Warn("can't prompt the riders of a floating address, who may wait for their own timeouts", "address", t.address, "err", err)
+			}
+		}
+		again = taken
+	}
+}
+
 func (t *tenancy) announceIfHeld() error {
 	if !t.isHeld() {
 		return nil
@@ -151,6 +174,7 @@ func (t *tenancy) renew() error {
 
 func (t *tenancy) release() {
 	t.noteRenewal(time.Time{})
+	t.holder.tellSuccessors(t.address, true)
 	if err := t.link.Release(t.address); err != nil {
 		t.log.Warn("can't release a floating address, and so leaves its lease to run out", "address", t.address, "err", err)
 		return

@@ -160,6 +160,9 @@ const (
 	KindFloating
 )
 
+// The connections to a floating address, for the boxes that may take it over.
+const KindFloatingRiders Kind = 132
+
 // The riders' certificate.
 const (
 	KindRiderKey Kind = 136 + iota

@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -9,7 +10,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/lab/harness"
 )
@@ -78,6 +82,41 @@ func unitsCapabilities(t *testing.T) []string {
 	return []string{"setpriv", "--inh-caps=" + granted, "--ambient-caps=" + granted}
 }
 
+// waitAt has a rider open connections and only wait, until a successor knows of them. It gives a way to await their reset.
+func waitAt(rider machine, addresses []string, successor *harness.Box) (awaitReset func()) {
+	const (
+		each     = 5 // so that one of curl's, listed earlier, can't pass for them
+		timedOut = 124
+	)
+	t := rider.t
+	var waiting sync.WaitGroup
+	var left atomic.Int32
+	for _, address := range slices.Repeat(addresses, each) {
+		script := fmt.Sprintf(`exec 3<>/dev/tcp/%s/8080; printf 'GET /menus/today HTTP/1.1\r\nHost: edge.test\r\n\r\n' >&3; exec cat <&3`, address)
+		argv := rider.command("timeout", "150", "bash", "-c", script)
+		left.Add(1)
+		waiting.Go(func() {
+			defer left.Add(-1)
+			exit, _ := errors.AsType[*exec.ExitError](exec.CommandContext(t.Context(), argv[0], argv[1:]...).Run())
+			if exit != nil && exit.ExitCode() == timedOut {
+				t.Errorf("a connection to %s was never reset", address)
+			}
+		})
+	}
+	t.Cleanup(waiting.Wait)
+	harness.Within(t, repairTime, "the successor knows of the connections", func() error {
+		if listed := metric(successor, "floating_connections_listed"); listed < float64(left.Load()) {
+			return fmt.Errorf("it knows of %v", listed)
+		}
+		return nil
+	})
+	return func() {
+		began := time.Now()
+		waiting.Wait()
+		t.Logf("the last was reset %v later", time.Since(began).Round(time.Millisecond))
+	}
+}
+
 // The simulation in package floating holds each takeover to its 5 s. This one is for the kernel's part, and logs its times.
 func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *testing.T) {
 	t.Parallel()
@@ -121,8 +160,10 @@ func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *tes
 	second := a.mates[1]
 	third := a.mates[2]
 	a.router.sh("ip link set eth0 down")
+	awaitReset := waitAt(rider, a.floats[:2], second)
 	a.plug(first, false)
 	settles("a takeover from an unplugged box", second, third)
+	awaitReset()
 	harness.Within(t, repairTime, "the unplugged box takes every address", func() error {
 		if held := a.holders(a.mates[:1]); len(held) != len(a.floats) {
 			return fmt.Errorf("it has %v", held)
