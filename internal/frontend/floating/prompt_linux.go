@@ -27,6 +27,10 @@ func (ThisHost) Prompt(c Connections) error {
 		return fmt.Errorf("open a raw socket: %w", err)
 	}
 	defer conn.Close()
+	// A packet for a rider who has left waits seconds for ARP, and must not hold up the rest. The kernel counts under 1 KB for each.
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxListed<<10) })
+	}
 	_ = conn.SetWriteDeadline(time.Now().Add(promptTime)) // it fails only if closed
 	for _, rider := range c.Riders {
 		if rider.Addr().BitLen() == c.At.Addr().BitLen() && rider.Addr().IsGlobalUnicast() {

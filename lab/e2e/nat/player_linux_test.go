@@ -42,7 +42,8 @@ type playback struct {
 
 func encode(t *testing.T, to *harness.Box) {
 	encoder := exec.CommandContext(t.Context(), "ffmpeg", "-nostdin", "-v", "error", "-re", "-f", "lavfi", "-i", "testsrc=size=320x180:rate=25",
-		"-c:v", "libx264", "-preset", "ultrafast", "-pix_fmt", "yuv420p", "-g", "25", "-f", "hls", "-hls_time", "1", "-hls_list_size", "20",
+		"-c:v", "libx264", "-preset", "ultrafast", "-pix_fmt", "yuv420p", "-g", "25", "-b:v", "1M", "-x264-params", "nal-hrd=cbr", "-maxrate", "1M", "-bufsize", "1M",
+		"-f", "hls", "-hls_time", "1", "-hls_list_size", "20",
 		"-method", "PUT", "-http_persistent", "1", "-headers", "Authorization: Bearer "+to.Token+"\r\n", to.URL+"/live/match/index.m3u8")
 	harness.Must(t, encoder.Start())
 	t.Cleanup(func() { encoder.Wait() })
@@ -56,6 +57,8 @@ func TestHLSJSPlaysOnWhenItsBoxIsUnplugged(t *testing.T) {
 	harness.Must(t, err)
 	a := newArena(t, 6, 2)
 	machine{t: t, pid: strconv.Itoa(os.Getpid())}.plugInto(a.router, "192.168.1.99")
+	// On a link this thin, the player is nearly always in the middle of a segment.
+	a.router.sh("tc qdisc add dev p%d root tbf rate 1600kbit burst 8k latency 50ms", os.Getpid())
 	a.boxes[0].Publish("live/hls.js", player)
 	harness.AwaitVisible(t, a.mates, a.boxes[0].Publish("live/watch.html", []byte(playerPage)), time.Now())
 	encode(t, a.boxes[0])
