@@ -49,9 +49,27 @@ hls.js 1 in Chromium, by HTTP/1.1, with its box unplugged five times and plugged
 | ffmpeg, 1 s segments | 0, 0, 0, 0, 0 | 0 in all |
 | low latency, 200 ms parts | 1.25, 0.35, 1.46, 0.30, 0.66 s | 0.36 s at most, as with no fault |
 
-The first row is `go test ./lab/e2e/nat -run HLSJS -v -hls-js PATH`. The second is the same with the encoder of `lab/e2e/live`.
+Those looked like success, and were not: on a link with no limit, the player is hardly ever in the middle of an answer.
+
+## Riders who only wait
+
+A rider in the middle of an answer sends nothing, so the new holder has nothing to reset. With a 1 Mbit/s stream on a 1.6 Mbit/s link, that is the usual case.
+So each holder lists its connections, every second, to the box that watches it. On taking over, that box sends each rider an acknowledgement
+that is out of its window, the rider answers with its true numbers, and the kernel resets it. CTDB does much the same, as we recall.
+
+A box that gave an address back at first only listed its connections to the next holder. Just after a heal the mesh may not reach that box,
+and the simulation shows a rider left waiting then. Resetting them before letting go was no cure: nothing repeats a reset that is lost,
+and a rider can connect again in between. The box now prompts them itself, from the address that it has given up, for four seconds.
+
+`go test ./lab/e2e/nat -run HLSJS -v -hls-js PATH`, in seconds of still picture:
+
+| | unplugged | plugged in |
+| --- | --- | --- |
+| no prompts | 17.7, 16.6, 17.0, 17.1, 16.7 | 3.4, 17.0, 1.0, 1.1, 1.6 |
+| prompts | 1.2, 0.6, 0.3, 0, 0 | 0, 0, 0, 1.0, 7.7 |
+RESULT
 
 ## What it doesn't do
 
-A request that the dead box had acknowledged and not answered hangs until the client's own timeout: the client sends nothing more, so the new
-holder has nothing to reset. Ending that would need each box's list of connections on its successor.
+A connection is not prompted if it is newer than the last list, or if the box that had the list died too. Nor is one by QUIC.
+A box that stops cleanly resets its floating addresses' connections, where it would finish those at its own address.

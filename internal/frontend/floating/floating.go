@@ -40,7 +40,7 @@ type Link interface {
 	Hold(netip.Addr, time.Duration) error
 	// Announce tells the neighbours that an address is here.
 	Announce(netip.Addr) error
-	// Prompt has riders find out that their connections to an address, which is now here, have died.
+	// Prompt has riders find out that their connections to an address that has moved have died.
 	Prompt(Connections) error
 	// Release ends a Hold early.
 	Release(netip.Addr) error
@@ -187,6 +187,7 @@ func (h *Holder) reviewShare(ctx context.Context, r ring, last share) share {
 		_, wasOurs := last.isHome[address]
 		if h.tenancies[address] == nil && (wasOurs || isHome) {
 			t := &tenancy{address: address, holder: h, link: h.cfg.Link, log: h.cfg.Log}
+			t.released = func() { h.promptOwnRiders(ctx, address) }
 			var life context.Context
 			life, t.end = context.WithCancel(ctx)
 			t.isHome.Store(isHome)

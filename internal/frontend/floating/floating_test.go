@@ -165,7 +165,9 @@ func (p *life) connections(address netip.Addr) (all []Connections) {
 
 func (p *life) Prompt(c Connections) error {
 	p.do(func() {
-		if address := c.At.Addr(); p.rider[address] == p.host && p.connected[address] != p {
+		address := c.At.Addr()
+		answering := p.rider[address]
+		if p.host.side == 0 && answering.side == 0 && answering.has(address) && p.connected[address] != answering.life {
 			delete(p.connected, address)
 		}
 	})
@@ -270,7 +272,7 @@ func TestEachAddressIsOnOneReadyBoxSoonAfterAnyFaultOrHeal(t *testing.T) {
 }
 
 func TestAWaitingRiderIsPromptedWhenItsAddressMovesAndWhenItMovesBack(t *testing.T) {
-	for _, fault := range []string{"a kill", "a stop", "a pause", "unreadiness"} {
+	for _, fault := range []string{"a kill", "a stop", "a pause", "unreadiness", "a split switch"} {
 		synctest.Test(t, func(t *testing.T) {
 			l := newLAN(t, 1, 4, 4)
 			isWithHolders := func(after string) {

@@ -1,12 +1,15 @@
 package floating
 
 import (
+	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,28 +19,38 @@ import (
 const promptTime = time.Second
 
 // Prompt implements Link. It sends each rider an acknowledgement that is out of its window. The rider must answer that
-// with its true sequence numbers (RFC 9293, section 3.10.7.4), and this kernel, which has no such connection, then resets it.
+// with its true sequence numbers (RFC 9293, section 3.10.7.4), and the address's new holder, which has no such connection, then resets it.
 func (ThisHost) Prompt(c Connections) error {
 	network := "ip6:tcp"
 	if c.At.Addr().Is4() {
 		network = "ip4:tcp"
 	}
-	conn, err := net.ListenIP(network, &net.IPAddr{IP: c.At.Addr().AsSlice()})
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(fd uintptr) { err = prepare(int(fd), c.At.Addr()) })
+		return errors.Join(controlErr, err)
+	}}
+	conn, err := config.ListenPacket(context.Background(), network, c.At.Addr().String())
 	if err != nil {
 		return fmt.Errorf("open a raw socket: %w", err)
 	}
 	defer conn.Close()
-	// A packet for a rider who has left waits seconds for ARP, and must not hold up the rest. The kernel counts under 1 KB for each.
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxListed<<10) })
-	}
 	_ = conn.SetWriteDeadline(time.Now().Add(promptTime)) // it fails only if closed
 	for _, rider := range c.Riders {
 		if rider.Addr().BitLen() == c.At.Addr().BitLen() && rider.Addr().IsGlobalUnicast() {
-			_, _ = conn.WriteToIP(acknowledgement(c.At, rider), &net.IPAddr{IP: rider.Addr().AsSlice()}) // a rider may be out of reach
+			_, _ = conn.WriteTo(acknowledgement(c.At, rider), &net.IPAddr{IP: rider.Addr().AsSlice()}) // a rider may be out of reach
 		}
 	}
 	return nil
+}
+
+// prepare lets a socket send from an address that this host may just have given up.
+func prepare(fd int, from netip.Addr) error {
+	// A packet for a rider who has left waits seconds for ARP, and must not hold up the rest. The kernel counts under 1 KB for each.
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxListed<<10) // a container may not
+	if from.Is4() {
+		return unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_TRANSPARENT, 1)
+	}
+	return errors.Join(unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_TRANSPARENT, 1), unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_FREEBIND, 1))
 }
 
 // acknowledgement is a TCP header with that flag alone, and zero for both of its numbers.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -41,16 +42,10 @@ type list struct {
 }
 
 // tellSuccessors lists an address's connections to the boxes that watch this one, which take over if it dies.
-// When it gives an address up, that may also be to one of those that it watches.
-func (h *Holder) tellSuccessors(address netip.Addr, isReleased bool) {
+func (h *Holder) tellSuccessors(address netip.Addr) {
 	h.mu.Lock()
 	successors := slices.Collect(maps.Keys(h.watchers))
-	if isReleased {
-		successors = slices.AppendSeq(successors, maps.Keys(h.mates))
-	}
 	h.mu.Unlock()
-	slices.Sort(successors)
-	successors = slices.Compact(successors)
 	for _, c := range h.cfg.Connections(address) {
 		if len(c.Riders) == 0 {
 			continue
@@ -58,9 +53,31 @@ func (h *Holder) tellSuccessors(address netip.Addr, isReleased bool) {
 		c.Riders = c.Riders[:min(len(c.Riders), maxListed)]
 		body := wire.Encode(c)
 		for _, box := range successors {
-			if h.cfg.Net.Link(box).Warm {
-				h.cfg.Net.Send(box, peer.Message{Kind: peer.KindFloatingRiders, Class: peer.Bulk, Body: body})
-			}
+			h.cfg.Net.Send(box, peer.Message{Kind: peer.KindFloatingRiders, Class: peer.Bulk, Body: body})
+		}
+	}
+}
+
+// promptOwnRiders follows the release of an address. This box does that itself, since the mesh may not reach the next holder just
+// after a heal. It goes on until that box must have announced itself. A box that is stopping leaves it to its successor.
+func (h *Holder) promptOwnRiders(life context.Context, address netip.Addr) {
+	const rounds = 2 + checkEvery/listEvery
+	h.tellSuccessors(address)
+	own := h.cfg.Connections(address)
+	h.working.Go(func() {
+		for round := 0; round < int(rounds) && sleep.For(life, listEvery); round++ {
+			h.prompt(own)
+		}
+	})
+}
+
+func (h *Holder) prompt(all []Connections) {
+	for _, c := range all {
+		if len(c.Riders) == 0 {
+			continue
+		}
+		if err := h.cfg.Link.Prompt(c); err != nil {
+			h.cfg.Log.Warn("can't prompt the riders of a floating address, who may wait for their own timeouts", "at", c.At, "err", err)
 		}
 	}
 }

@@ -34,7 +34,9 @@ type tenancy struct {
 	holder  *Holder
 	link    Link
 	log     *slog.Logger
-	end     context.CancelFunc
+	// released is called each time that the address has been given up.
+	released func()
+	end      context.CancelFunc
 	// isHome is set if the box is the address's home, and hasEnded once the address has been given up for good.
 	isHome, hasEnded atomic.Bool
 
@@ -145,13 +147,9 @@ func (t *tenancy) hold(ctx context.Context) error {
 func (t *tenancy) tendRiders(ctx context.Context) {
 	var again []Connections
 	for pause := renewEvery; sleep.Tick(ctx, pause); pause = listEvery {
-		t.holder.tellSuccessors(t.address, false)
+		t.holder.tellSuccessors(t.address)
 		taken := t.holder.takeLists(t.address)
-		for _, c := range append(again, taken...) {
-			if err := t.link.Prompt(c); err != nil {
-				t.log.Warn("can't prompt the riders of a floating address, who may wait for their own timeouts", "address", t.address, "err", err)
-			}
-		}
+		t.holder.prompt(append(again, taken...))
 		again = taken
 	}
 }
@@ -174,7 +172,7 @@ func (t *tenancy) renew() error {
 
 func (t *tenancy) release() {
 	t.noteRenewal(time.Time{})
-	t.holder.tellSuccessors(t.address, true)
+	defer t.released()
 	if err := t.link.Release(t.address); err != nil {
 		t.log.Warn("can't release a floating address, and so leaves its lease to run out", "address", t.address, "err", err)
 		return

@@ -8,7 +8,7 @@ import (
 // ClientsAt lists the far ends of the TCP connections that came to one of the host's addresses.
 func (c *Limiter) ClientsAt(address netip.Addr) (clients []netip.AddrPort) {
 	for _, s := range c.all() {
-		socket, hasSocket := any(s.conn).(net.Conn)
+		socket, hasSocket := s.conn.(net.Conn)
 		if !hasSocket {
 			continue
 		}

@@ -170,8 +170,10 @@ func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *tes
 		}
 		return nil
 	})
+	awaitReset = waitAt(rider, a.floats[:2], third) // which watches the stand-in
 	a.plug(first, true)
 	settles("the heal", a.mates...)
+	awaitReset()
 	second.Pause()
 	settles("a takeover from a hung box", first, third)
 	second.Resume()
