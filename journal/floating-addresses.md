@@ -42,7 +42,9 @@ The rider's neighbour cache was kept from asking again, so only an announcement 
 | SIGSTOP | 2.5 s |
 | SIGKILL | 2.6 s |
 
-hls.js 1 in Chromium, by HTTP/1.1, with its box unplugged five times and plugged in five times. The longest that the picture stood still:
+Twenty more runs took 1.4 to 1.9 s, 1.9 to 3.0 s, 2.3 to 3.3 s and 2.2 to 2.8 s.
+
+hls.js in Chromium, by HTTP/1.1, with its box unplugged five times and plugged in five times. The longest that the picture stood still:
 
 | stream | unplugged | plugged in |
 | --- | --- | --- |
@@ -67,9 +69,12 @@ and a rider can connect again in between. The box now prompts them itself, from 
 | --- | --- | --- |
 | no prompts | 17.7, 16.6, 17.0, 17.1, 16.7 | 3.4, 17.0, 1.0, 1.1, 1.6 |
 | prompts | 1.2, 0.6, 0.3, 0, 0 | 0, 0, 0, 1.0, 7.7 |
-RESULT
+| and a reset before giving back; 15 of each | 2.7 at most | 16.7, 17.0, 17.0, and 0 in the rest |
+| prompts from both boxes; 25 of each | 1.5 at most, median 0.4 | 0 in all |
+
+
 
 ## What it doesn't do
 
-A connection is not prompted if it is newer than the last list, or if the box that had the list died too. Nor is one by QUIC.
-A box that stops cleanly resets its floating addresses' connections, where it would finish those at its own address.
+A dead box's connection is not prompted if it is newer than the last list, or if the box that had the list died too. Nor is one by QUIC.
+A box that stops cleanly has its floating addresses' connections reset, where it would finish those at its own address.

@@ -105,8 +105,10 @@ func waitAt(rider machine, addresses []string, successor *harness.Box) (awaitRes
 	}
 	t.Cleanup(waiting.Wait)
 	harness.Within(t, repairTime, "the successor knows of the connections", func() error {
-		if listed := metric(successor, "floating_connections_listed"); listed < float64(left.Load()) {
-			return fmt.Errorf("it knows of %v", listed)
+		open := strings.Count(rider.output("ss", "-Htn", "state", "established"), "\n")
+		listed := int(metric(successor, "floating_connections_listed"))
+		if min(open, listed) < int(left.Load()) {
+			return fmt.Errorf("%d are open, and it knows of %d", open, listed)
 		}
 		return nil
 	})
