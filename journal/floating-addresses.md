@@ -72,8 +72,6 @@ and a rider can connect again in between. The box now prompts them itself, from 
 | and a reset before giving back; 15 of each | 2.7 at most | 16.7, 17.0, 17.0, and 0 in the rest |
 | prompts from both boxes; 25 of each | 1.5 at most, median 0.4 | 0 in all |
 
-
-
 ## What it doesn't do
 
 A dead box's connection is not prompted if it is newer than the last list, or if the box that had the list died too. Nor is one by QUIC.
