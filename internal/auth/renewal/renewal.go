@@ -176,8 +176,9 @@ func (r *Renewer) Place(ctx context.Context, o Order, isEarly bool) error {
 }
 
 // Withdraw ends any standing order. Once it has returned, no try installs a certificate. The account is kept for the next order.
+// It writes even if none stands, so that an order which was abandoned earlier is fenced off.
 func (r *Renewer) Withdraw(ctx context.Context) error {
-	if err := r.cfg.Ledger.CatchUp(ctx); err != nil || r.Report() == nil {
+	if err := r.cfg.Ledger.CatchUp(ctx); err != nil || !r.cfg.Ledger.HasShutOutOlderBuilds() {
 		return err
 	}
 	return r.change(ctx, func(at *reading) error {

@@ -89,7 +89,12 @@ func allKinds(certificate func() string) map[string]kind {
 
 		"admin PUT /v1/certificate":    {prepare: always(admin("PUT /v1/certificate", certificate())), later: then(admin("PUT /v1/certificate", certificate()))},
 		"admin DELETE /v1/certificate": {prepare: always(admin("DELETE /v1/certificate", "")), later: then(admin("PUT /v1/certificate", certificate()))},
-		"admin POST /v1/tokens":        {prepare: always(admin("POST /v1/tokens", `{"role": "observer"}`))},
+		// Its authority is the test's own origin, which speaks no HTTPS.
+		"admin PUT /v1/certificate/acme": {later: then(admin("PUT /v1/certificate", certificate())), prepare: func(b *bucket) request {
+			directory := strings.Replace(b.origin, "http:", "https:", 1)
+			return admin("PUT /v1/certificate/acme", `{"directory": "`+directory+`", "email": "ops@riders.example", "names": ["riders.example"]}`)
+		}},
+		"admin POST /v1/tokens": {prepare: always(admin("POST /v1/tokens", `{"role": "observer"}`))},
 		"admin DELETE /v1/tokens/{id}": {prepare: func(b *bucket) request {
 			return admin("DELETE /v1/tokens/"+b.newKeys("observer").AccessKey, "")
 		}},
