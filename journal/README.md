@@ -151,6 +151,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [top](top.md), [drain-from-anywhere](drain-from-anywhere.md): seeing and running the network from one place
 - [watching](watching.md): every box's metrics and log through one trusted box, with no handshake
 - [audit-and-expiry](audit-and-expiry.md): whose date ends a token, and a trail that is part of the catalogue
+- [upgrade-in-waves](upgrade-in-waves.md): a signed program as an object, and going back with no help from it
 - [console](console.md): seeing a network that has no centre
 - [one-name](one-name.md): giving each thing one word
 - [layout](layout.md): a tree that shows the design, and one way to count and to ask

@@ -23,13 +23,13 @@ On time that is free. At 1 s of lateness over three quarters are shed, and the l
 
 ## What it costs
 
-30 real boxes with `--warm-peers 6`, 1,000 scrapes through the leader, less the same time idle, twice, on crowded cores:
+30 real boxes with `--warm-peers 6`, 1,000 scrapes through the leader, less the same time idle: twice on crowded cores, and twice on four of their own. The scrapes came one at a time, so each paid for its own wake-ups.
 
 | | a scrape | 4,000 a minute |
 | --- | --- | --- |
 | the box, and its relays | 1.9 to 2.6 ms of CPU, and 7.5 KB for a page of 30 KB | the same, once a minute |
-| the stewards together | 0.8 to 0.9 ms | 6% of a core |
-| the voter that Prometheus asks | 0.6 to 0.9 ms | 4 to 6% of a core |
+| the stewards together | 0.7 to 1.1 ms | 5 to 7% of a core |
+| the voter that Prometheus asks | 0.6 to 1.1 ms | 4 to 8% of a core |
 | handshakes | 5 to 20 more than idle, in 1,000 | |
 
 ## A thief's page

@@ -2,10 +2,12 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 
@@ -18,6 +20,7 @@ import (
 	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/tune"
 	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/upgrade/launch"
 )
 
 const (
@@ -27,9 +30,10 @@ const (
 
 func newServeCommand() *cobra.Command {
 	var (
-		cfg      box.Config
-		diskMB   int64
-		logLevel string
+		cfg        box.Config
+		diskMB     int64
+		logLevel   string
+		upgradeKey string
 	)
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -63,11 +67,20 @@ the box has joined, so the same command always starts it again.`,
 				}
 			}
 			cfg.PaceCollector = os.Getenv("GOGC") == ""
-			addSpareThread()
-			cfg.FollowLoad = true
-			blocking.HandOver()
-			go tune.HugeCode()
-			return box.Run(cmd.Context(), cfg)
+			serve := func(ctx context.Context, program *launch.Running) error {
+				cfg.Program = program
+				addSpareThread()
+				cfg.FollowLoad = true
+				blocking.HandOver()
+				go tune.HugeCode()
+				return box.Run(ctx, cfg)
+			}
+			if upgradeKey == "" || cfg.CredentialsDir == "" {
+				return serve(cmd.Context(), nil)
+			}
+			// The programs are among the credentials, so that a box whose disk is lost still runs a release that its network can talk to.
+			programs := filepath.Join(cfg.CredentialsDir, "programs")
+			return launch.Run(cmd.Context(), launch.Config{Dir: programs, Key: upgradeKey, TrialTime: launch.TrialTime, Log: cfg.Log}, serve)
 		},
 	}
 	f := cmd.Flags()
@@ -114,6 +127,9 @@ the box has joined, so the same command always starts it again.`,
 	// journal/requests-and-certificates.md.
 	f.StringVar(&cfg.AccessLog, "access-log", "", "`file` to which to add a line for each request (default none)")
 	f.StringVar((*string)(&cfg.AccessLogFormat), "access-log-format", "combined", "`format` of those lines: combined, or json, which adds the host, the wait and the source")
+	// Lets `tidewater upgrade start` change the box's program, with no shell on it. Off, since it needs a key that only the operator
+	// can make. Turn it on at every box of a large network. It upgraded 30 boxes with no failed read: journal/upgrade-in-waves.md.
+	f.StringVar(&upgradeKey, "upgrade-key", "", "minisign public `key`, or its file, that must have signed any program that an upgrade brings (default: take none)")
 	f.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	// A box that is given none of these only does less, or says what it lacks. One without --tls-cert or --proxy would do more.
 	cli.AllowEmpty(cmd, "s3-listen", "dns-listen", "redirect-listen", "dns-name", "dns-ns", "access-log", "advertise", "public-url", "public-ip")

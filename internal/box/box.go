@@ -41,6 +41,7 @@ import (
 	"harborline.example/tidewater/internal/transport/identity"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/mesh"
+	"harborline.example/tidewater/internal/upgrade"
 )
 
 // A box is the parts that other parts are wired to.
@@ -89,6 +90,7 @@ type box struct {
 	watcher   *watch.Watcher
 	book      *logbook.Book
 	logs      *logbook.Reader
+	upgrades  *upgrade.Follower // may be nil
 	meter     *usage.Meter
 	usage     *usage.Reporter
 	accessLog *accesslog.Log // may be nil
@@ -170,6 +172,7 @@ func run(ctx context.Context, cfg Config, heap *tune.Heap) error {
 		b.wireServices,
 		b.wireOverview,
 		b.wireWatching,
+		b.wireUpgrades,
 		b.wireSteering,
 		b.wireFrontends,
 	} {

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/frontend/steer"
 	"harborline.example/tidewater/internal/httpd/accesslog"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/upgrade/launch"
 )
 
 const ledgerDirName = "ledger"
@@ -56,6 +57,8 @@ type Config struct {
 	DiskBytes int64
 	// IdleAfter is the longest that a copy above the floor outlives its last read.
 	IdleAfter time.Duration
+	// Program, if set, lets an upgrade change the program that runs the box.
+	Program *launch.Running
 	// PaceCollector lets the box tune Go's collector, which belongs to the whole process.
 	PaceCollector bool
 	// FollowLoad lets the box run the whole process on one thread while it is quiet.

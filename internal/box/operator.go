@@ -114,6 +114,7 @@ func (b *box) health() diagnosis.Health {
 
 		Certified:      b.ports.certificates.Certified(),
 		Host:           b.riderAddress().Host(),
+		Upgrade:        b.upgrades.Status(),
 		Steered:        b.steered(),
 		Floats:         b.floats.Held(),
 		RenewalFault:   b.renewer.Fault(),

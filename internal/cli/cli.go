@@ -16,7 +16,7 @@ func Commands(devDir string) []*cobra.Command {
 	var commands []*cobra.Command
 	builders := []func(*invocation) *cobra.Command{
 		put, get, watch, ls, rm, where, status, top, logs, showAudit, token, bucket, secret,
-		deploy, rollback, uploads, purge, sign, retain, site, expectContent, drain, fsck, allow, revoke, certificate, confirmRecovery, vouch, takeBackup, dismissFork, upgrade,
+		deploy, rollback, uploads, purge, sign, retain, site, expectContent, drain, fsck, allow, revoke, certificate, confirmRecovery, vouch, takeBackup, dismissFork, upgradeCommands,
 	}
 	for _, build := range builders {
 		in := &invocation{devDir: devDir}

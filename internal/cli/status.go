@@ -37,6 +37,9 @@ func status(in *invocation) *cobra.Command {
 				fmt.Fprintf(w, "Expected %s\n", describeFills(s.Expected))
 			}
 			showRollout(w, s.Rollout, len(s.Members))
+			if s.Waves != nil {
+				fmt.Fprintf(w, "Waves    %s\n", describeUpgrade(*s.Waves))
+			}
 			if s.Upgrading {
 				fmt.Fprintln(w, "         the upgrade ends once every box runs this build, or by 'tidewater upgrade finish'")
 			}

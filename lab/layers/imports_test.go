@@ -23,6 +23,7 @@ func layerOf(folder string) int {
 		"box",
 		"frontend",
 		"httpd",
+		"upgrade",
 		"observe",
 		"service",
 		"read",

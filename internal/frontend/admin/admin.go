@@ -145,6 +145,7 @@ func New(cfg Config) *Frontend {
 	fe.mux.Handle("DELETE /v1/fork", fe.order(fe.dismissForks))
 	fe.routeDrains()
 	fe.routeFleet()
+	fe.routeUpgrades()
 	fe.routeExpectations()
 	fe.mux.Handle("POST /v1/vouch/{box}", fe.answer(administer, fe.vouch))
 	fe.mux.Handle("POST /v1/fsck", fe.answer(maintain, fe.fsck))

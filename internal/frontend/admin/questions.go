@@ -15,6 +15,7 @@ import (
 	"harborline.example/tidewater/internal/observe/overview"
 	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/upgrade"
 )
 
 const (
@@ -67,6 +68,8 @@ type Status struct {
 	// Findings is what is wrong, worst first.
 	Findings []diagnosis.Finding `json:"findings"`
 	Rollout  diagnosis.Rollout   `json:"rollout"`
+	// Waves is the last `tidewater upgrade start`, until it is withdrawn.
+	Waves *upgrade.Order `json:"waves,omitempty"`
 	// Expected is how much each site has of all that it expects, if that is anything.
 	Expected map[roster.Site]placement.Fill `json:"expected,omitempty"`
 	// Upgrading says that the ledger keeps to its former rules, until every box runs this build or the operator finishes the upgrade.
@@ -113,6 +116,7 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 		Findings:   found.Findings,
 		Expected:   found.Expected,
 		Rollout:    diagnosis.Versions(boxes),
+		Waves:      upgrade.Current(fe.cfg.Ledger),
 		Upgrading:  state.Upgrading,
 		Fork:       state.Fork,
 		Box:        fe.cfg.Self.Box,

@@ -74,6 +74,8 @@ type Health struct {
 	Host      string           `cbor:"141,keyasint,omitempty" json:"-"`
 	// Steered is the names that it answers DNS for with any box's address.
 	Steered []string `cbor:"142,keyasint,omitempty" json:"-"`
+	// Upgrade is nil if it has no key for upgrades.
+	Upgrade *Upgrade `cbor:"143,keyasint,omitempty" json:"upgrade,omitempty"`
 
 	// Version is its program's.
 	Version string `cbor:"10,keyasint,omitempty" json:"version,omitempty"`
@@ -87,6 +89,17 @@ type Health struct {
 	Corrupt uint64 `cbor:"14,keyasint,omitempty" json:"corrupt,omitempty"`
 	// LagMs is how long work that is ready has lately waited to run.
 	LagMs int64 `cbor:"15,keyasint,omitempty" json:"lag_ms,omitempty"`
+}
+
+// An Upgrade is a box's part in `tidewater upgrade start`.
+type Upgrade struct {
+	Arch string `cbor:"1,keyasint" json:"arch"`
+	// Program is the SHA-256 of the one that it runs, or empty if that is the installed one.
+	Program   string `cbor:"2,keyasint,omitempty" json:"program,omitempty"`
+	IsOnTrial bool   `cbor:"3,keyasint,omitempty" json:"on_trial,omitempty"`
+	// Failure says why it refused the order whose ID is FailedOrder, or went back.
+	FailedOrder string `cbor:"4,keyasint,omitempty" json:"failed_order,omitempty"`
+	Failure     string `cbor:"5,keyasint,omitempty" json:"failure,omitempty"`
 }
 
 // A Box is a member of the network, and what it said.

@@ -149,7 +149,7 @@ func (w *Watcher) latestSurvey(ctx context.Context) ([]Finding, error) {
 	}
 }
 
-// survey asks every box how it is. It asks the silent twice, since a box may have been asked by way of one that had just died.
+// survey asks every box how it is.
 func (w *Watcher) survey(members *roster.Roster) ([]Finding, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
 	defer cancel()
@@ -159,6 +159,19 @@ func (w *Watcher) survey(members *roster.Roster) ([]Finding, error) {
 		return nil, err
 	}
 	wake(w.forecastWanted)
+	boxes := w.Health(ctx, all)
+	standing := w.cfg.Standing()
+	view := diagnosis.View{From: w.cfg.Net.Self().Box, Fresh: standing.Fresh, Voters: standing.Voters, Boxes: boxes}
+	w.mu.Lock()
+	view.DiskDaysLeft = w.daysLeft
+	w.mu.Unlock()
+	return bySite(diagnosis.Diagnose(view).Findings, members), nil
+}
+
+// Health asks some boxes how they are. It asks the silent twice, since a box may have been asked by way of one that had just died.
+func (w *Watcher) Health(ctx context.Context, all []roster.Member) []diagnosis.Box {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
 	boxes := make([]diagnosis.Box, len(all))
 	var asking errgroup.Group
 	asking.SetLimit(boxesAtOnce)
@@ -173,12 +186,7 @@ func (w *Watcher) survey(members *roster.Roster) ([]Finding, error) {
 		})
 	}
 	asking.Wait()
-	standing := w.cfg.Standing()
-	view := diagnosis.View{From: w.cfg.Net.Self().Box, Fresh: standing.Fresh, Voters: standing.Voters, Boxes: boxes}
-	w.mu.Lock()
-	view.DiskDaysLeft = w.daysLeft
-	w.mu.Unlock()
-	return bySite(diagnosis.Diagnose(view).Findings, members), nil
+	return boxes
 }
 
 func boxOf(member roster.Member, got outcome) diagnosis.Box {

@@ -112,6 +112,9 @@ func allKinds(certificate func() string) map[string]kind {
 	expect := func(hours int) request {
 		return admin("PUT /v1/expectations", fmt.Sprintf(`{"prefix": "{bucket}/", "sites": "{site}", "for_ms": %d}`, hours*3_600_000))
 	}
+	upgrade := admin("PUT /v1/upgrade", `{"name": "{bucket}/k", "version": 1, "program": "`+strings.Repeat("0", 64)+`", "signature": "none", "wave_percent": 5}`)
+	kinds["admin PUT /v1/upgrade"] = kind{prepare: always(upgrade), later: then(admin("DELETE /v1/upgrade", ""))}
+	kinds["admin DELETE /v1/upgrade"] = kind{prepare: always(admin("DELETE /v1/upgrade", "")), later: then(admin("DELETE /v1/upgrade", ""))}
 	kinds["admin PUT /v1/expectations"] = kind{prepare: always(expect(1)), later: then(expect(2))}
 	kinds["admin DELETE /v1/expectations"] = kind{prepare: after(expect(1), admin("DELETE /v1/expectations?prefix={bucket}/", "")), later: then(expect(2))}
 	addS3Setting(kinds, "atObject", "/{bucket}/k", "tagging", tags)

@@ -1,0 +1,118 @@
+package upgrade
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"time"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/sleep"
+)
+
+const (
+	// pollEvery is how soon a box sees a change of the order, and the conductor one of its wave.
+	pollEvery = time.Second
+	// While no wave can begin, the conductor asks every box after waitEvery, and waitEachEvery for each of them.
+	waitEvery     = 2 * time.Second
+	waitEachEvery = 8 * time.Millisecond
+	// waveTime allows for the program to cross a metered uplink, and for its trial.
+	waveTime = 30 * time.Minute
+	// goneAfter is far longer than a restart.
+	goneAfter = time.Minute
+)
+
+// A Ledger is what a Conductor needs of *ledger.Ledger.
+type Ledger interface {
+	Settings
+	Roster() *roster.Roster
+	Copysets() []object.Copyset
+	Stewards() []roster.Box
+}
+
+// A Conductor moves the order on, while its box is the first steward.
+type Conductor struct {
+	Self   roster.Box
+	Ledger Ledger
+	Voters func() []roster.Box
+	// Ask gives what some boxes say of themselves, in their order.
+	Ask func(context.Context, []roster.Member) []diagnosis.Box
+	Log *slog.Logger
+
+	// These are of the order that has this ID. A successor counts the time anew.
+	id          string
+	waves       int
+	waveBegan   time.Time
+	silentSince map[roster.Box]time.Time
+}
+
+// Run conducts until ctx ends.
+func (c *Conductor) Run(ctx context.Context) error {
+	for sleep.Tick(ctx, pollEvery) {
+		o, was := read(c.Ledger)
+		if o == nil || o.State != Running || slices.Index(c.Ledger.Stewards(), c.Self) != 0 {
+			c.id = ""
+			continue
+		}
+		next := c.step(ctx, *o)
+		if ctx.Err() == nil && !reflect.DeepEqual(next, *o) && replace(ctx, c.Ledger, was, next) == nil { // or else it looks again
+			c.Log.Info("the upgrade has moved on", "state", next.State, "wave", next.Wave, "upgraded", next.Upgraded, "note", next.Note)
+		}
+		if next.State == Running && len(next.Wave) == 0 {
+			sleep.For(ctx, waitEvery+waitEachEvery*time.Duration(next.Boxes))
+		}
+	}
+	return nil
+}
+
+func (c *Conductor) step(ctx context.Context, o Order) Order {
+	if c.id != o.ID {
+		c.silentSince = map[roster.Box]time.Time{}
+	}
+	if c.id != o.ID || c.waves != o.Waves {
+		c.id = o.ID
+		c.waves = o.Waves
+		c.waveBegan = time.Now()
+	}
+	members := c.Ledger.Roster().Members()
+	isOutside := func(m roster.Member) bool { return !slices.Contains(o.Wave, m.Box) }
+	var changing []roster.Box
+	for _, b := range c.Ask(ctx, slices.DeleteFunc(slices.Clone(members), isOutside)) {
+		if failure := o.failureAt(b); failure != "" {
+			return o.stopped(failure)
+		}
+		if !o.isDoneAt(b) {
+			changing = append(changing, b.Name)
+		}
+	}
+	switch {
+	case len(changing) == 0:
+		return o.next(c.look(ctx, members))
+	case time.Since(c.waveBegan) > waveTime:
+		return o.stopped(fmt.Sprintf("these were not well on the new program within %v: %s", waveTime, diagnosis.List(changing, mostNamed)))
+	}
+	return o
+}
+
+func (o Order) stopped(why string) Order {
+	o.State = Stopped
+	o.Note = why
+	return o
+}
+
+func (c *Conductor) look(ctx context.Context, members []roster.Member) view {
+	boxes := c.Ask(ctx, members)
+	for _, b := range boxes {
+		if b.Health != nil {
+			delete(c.silentSince, b.Name)
+		} else if c.silentSince[b.Name].IsZero() {
+			c.silentSince[b.Name] = time.Now()
+		}
+	}
+	isLongGone := func(box roster.Box) bool { return time.Since(c.silentSince[box]) > goneAfter }
+	return view{boxes: boxes, voters: c.Voters(), copysets: c.Ledger.Copysets(), isLongGone: isLongGone}
+}

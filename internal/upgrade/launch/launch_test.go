@@ -1,0 +1,69 @@
+package launch
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"aead.dev/minisign"
+)
+
+// onTrial gives a launcher whose box has just asked for a script to be tried.
+func onTrial(t *testing.T, script string) launcher {
+	public, private, _ := minisign.GenerateKey(nil)
+	l := launcher{
+		Config:    Config{TrialTime: time.Second, Log: slog.New(slog.DiscardHandler)},
+		store:     store{dir: t.TempDir(), key: public},
+		installed: filepath.Join(t.TempDir(), "tidewater"),
+	}
+	program := []byte("#!/bin/sh\n" + script + "\n")
+	running := Running{store: l.store, stop: func() {}}
+	for _, err := range []error{
+		os.WriteFile(l.installed, []byte("installed"), 0o600),
+		running.Keep(program, minisign.Sign(private, program)),
+		running.Switch("order", Digest(program)),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return l
+}
+
+func TestTheBoxGoesBackFromATrialThatDoesNotPass(t *testing.T) {
+	change := func(edit func(*state)) func(launcher) {
+		return func(l launcher) {
+			st := l.adopt()
+			edit(&st)
+			l.store.save(st)
+		}
+	}
+	for why, harm := range map[string]func(launcher){
+		"not ready within":    func(launcher) {},
+		"stopped during":      change(func(st *state) { st.HasBegun = true }),
+		"has not signed that": func(l launcher) { os.WriteFile(l.store.pathOf(l.adopt().Trial), []byte("rot"), 0o600) },
+	} {
+		l := onTrial(t, "exec sleep 1000")
+		harm(l)
+		isOwnTurn, err := l.launch(t.Context())
+		st, _ := l.store.load()
+		left, _ := os.ReadDir(l.store.dir)
+		if !isOwnTurn || err != nil || st.Order != "order" || !strings.Contains(st.Failure, why) || st.Trial != "" || len(left) != 1 {
+			t.Errorf("want %q, and got %v, %v, %+v, with %v left", why, isOwnTurn, err, st, left)
+		}
+	}
+}
+
+func TestAProgramThatIsInstalledTakesThePlaceOfAnUpgrades(t *testing.T) {
+	l := onTrial(t, "exit 1")
+	st := l.adopt()
+	l.store.save(state{Installed: st.Installed, Current: st.Trial})
+	kept := l.adopt()
+	os.WriteFile(l.installed, []byte("a new package"), 0o600)
+	if after := l.adopt(); kept.Current != st.Trial || after != (state{}) {
+		t.Errorf("it was %+v, and then %+v", kept, after)
+	}
+}

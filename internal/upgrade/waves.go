@@ -1,0 +1,154 @@
+package upgrade
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/observe/diagnosis"
+	"harborline.example/tidewater/internal/roster"
+)
+
+// The choice of a wave is pure.
+
+const (
+	// maxWave keeps the order within one entry of the ledger.
+	maxWave = 400
+	// mostNamed is how many boxes a Note names, and longestQuote how much it has of a box's own words.
+	mostNamed    = 8
+	longestQuote = 200
+)
+
+// A view is the network as the conductor has just found it.
+type view struct {
+	boxes    []diagnosis.Box
+	voters   []roster.Box
+	copysets []object.Copyset
+	// isLongGone reports whether a box has given no Health for so long that it is not merely restarting.
+	isLongGone func(roster.Box) bool
+}
+
+func isWell(b diagnosis.Box) bool {
+	h := b.Health
+	return h != nil && h.Ready && h.Fresh && (h.Upgrade == nil || !h.Upgrade.IsOnTrial)
+}
+
+func (o Order) isDoneAt(b diagnosis.Box) bool {
+	return isWell(b) && b.Health.Upgrade != nil && b.Health.Upgrade.Program == o.Program
+}
+
+// failureAt says why a box has refused the order, or has gone back.
+func (o Order) failureAt(b diagnosis.Box) string {
+	if b.Health == nil || b.Health.Upgrade == nil || b.Health.Upgrade.FailedOrder != o.ID {
+		return ""
+	}
+	return fmt.Sprintf("%s runs the program that it had: %.*s", b.Name, longestQuote, b.Health.Upgrade.Failure)
+}
+
+// next is the order once its last wave is well: with another wave, or a reason to wait, or at its end.
+func (o Order) next(v view) Order {
+	var due []diagnosis.Box
+	var keyless, away, awaited []roster.Box
+	o.Upgraded = 0
+	o.Boxes = 0
+	for _, b := range v.boxes {
+		h := b.Health
+		switch {
+		case b.Draining || h != nil && h.Upgrade != nil && o.Arch != "" && h.Upgrade.Arch != o.Arch:
+			continue
+		case h == nil && v.isLongGone(b.Name):
+			away = append(away, b.Name)
+		case h != nil && h.Upgrade == nil:
+			keyless = append(keyless, b.Name)
+		case o.isDoneAt(b):
+			o.Upgraded++
+		case isWell(b) && h.BelowFloor == 0:
+			due = append(due, b)
+		default:
+			awaited = append(awaited, b.Name)
+		}
+		o.Boxes++
+	}
+	o.Wave = v.choose(due, min(maxWave, int(math.Ceil(o.WavePercent*float64(o.Boxes)/100))))
+	o.Note = ""
+	switch {
+	case len(o.Wave) > 0:
+		o.Waves++
+	case len(due)+len(awaited) > 0:
+		o.Note = "it waits until these are well, with no copies short: " + diagnosis.List(v.unwell(awaited), mostNamed)
+	case o.Boxes == 0:
+		o.State = Stopped
+		o.Note = "no box can run a program for " + o.Arch
+	default:
+		o.State = Done
+		o.Note = leftOut(keyless, away)
+	}
+	return o
+}
+
+// unwell adds to some boxes all the others that may hold a wave up.
+func (v view) unwell(boxes []roster.Box) []roster.Box {
+	for _, b := range v.boxes {
+		if !isWell(b) && !slices.Contains(boxes, b.Name) {
+			boxes = append(boxes, b.Name)
+		}
+	}
+	return boxes
+}
+
+func leftOut(keyless, away []roster.Box) (note string) {
+	if len(keyless) > 0 {
+		note = "these have no --upgrade-key: " + diagnosis.List(keyless, mostNamed)
+	}
+	if len(keyless) > 0 && len(away) > 0 {
+		note += "; "
+	}
+	if len(away) > 0 {
+		note += "these don't answer, or run 0.3.0: " + diagnosis.List(away, mostNamed)
+	}
+	return note
+}
+
+// choose takes ordinary boxes while any can go, and then one trusted box at a time.
+// With those that are unwell, a wave has at most one box of a site, one holder of a copyset, and one voter.
+func (v view) choose(due []diagnosis.Box, most int) (wave []roster.Box) {
+	setsOf := map[roster.Box][]object.CopysetID{}
+	for _, set := range v.copysets {
+		for _, holder := range set.Holders {
+			if set.Versions > 0 {
+				setsOf[holder] = append(setsOf[holder], set.ID)
+			}
+		}
+	}
+	busySites := map[roster.Site]bool{}
+	busySets := map[object.CopysetID]bool{}
+	isTrustedBusy := false
+	occupy := func(b diagnosis.Box) {
+		isLongGone := b.Health == nil && v.isLongGone(b.Name)
+		busySites[b.Site] = busySites[b.Site] || !isLongGone
+		isTrustedBusy = isTrustedBusy || b.Trusted && (!isLongGone || slices.Contains(v.voters, b.Name))
+		for _, set := range setsOf[b.Name] {
+			busySets[set] = true
+		}
+	}
+	for _, b := range v.boxes {
+		if !isWell(b) {
+			occupy(b)
+		}
+	}
+	isFree := func(b diagnosis.Box) bool {
+		return !busySites[b.Site] && !slices.ContainsFunc(setsOf[b.Name], func(set object.CopysetID) bool { return busySets[set] })
+	}
+	for _, b := range due {
+		if !b.Trusted && len(wave) < most && isFree(b) {
+			wave = append(wave, b.Name)
+			occupy(b)
+		}
+	}
+	trusted := slices.IndexFunc(due, func(b diagnosis.Box) bool { return b.Trusted && isFree(b) })
+	if len(wave) > 0 || trusted < 0 || isTrustedBusy {
+		return wave
+	}
+	return []roster.Box{due[trusted].Name}
+}
