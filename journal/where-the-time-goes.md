@@ -107,3 +107,10 @@ for ten reads. The ledger is 13, gossip 9 and pings 6. So the next cut is in gue
 - At least one read got an old version 11.1 s after the new one was acknowledged. The checker prints only its first findings, so there may be more.
 - At least 14 versions on a wiped box, behind a full uplink of 25 Mbit/s, still had only two floor copies 164 s later.
 - One version timed out when it was read back after the run. So it was not shown to be safe.
+
+## The question for a third run
+
+The whole target needs 250 machines for about 25 minutes, which is over 800 core-hours, and 340 were left. So it was not run. It would also have failed, at ten times the reads that had just saturated a tenth of the machines.
+
+[The causes of the second run's failures](inheriting-a-wait.md) have since been mended, and less is guessed. Going round a late box has shown no gain among 64 boxes, and hot starts and dials of silent sites matter only among hundreds of sites.
+So: **with the same workload on as many machines, do starved boxes now serve their reads, and do healthy ones stop waiting for them?** None is rented to spare, since a trial foretells little of a machine's theft.
