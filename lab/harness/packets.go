@@ -183,7 +183,7 @@ func NeedFastLinks(t testing.TB) {
 }
 
 func (n *Network) devOptions(flags []string) dev.Options {
-	o := dev.Options{Dir: n.Dir, Binary: Binary(n.t), Out: io.Discard}
+	o := dev.Options{Dir: n.Dir, Binary: n.argv[0], Out: io.Discard}
 	set := flag.NewFlagSet("dev", flag.ContinueOnError)
 	set.BoolVar(&o.Empty, "empty", false, "")
 	set.IntVar(&o.Shape.Sites, "sites", 0, "")

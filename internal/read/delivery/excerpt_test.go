@@ -97,6 +97,10 @@ func (l laggingLedger) Excerpt(topic object.Topic, urgency object.Urgency) *obje
 		if variant, ok := l.Catalog.Lookup(entry.Newest.Encoded.Gzip); ok {
 			x.Staged = append(x.Staged, variant)
 		}
+		if entry.Newest.IsLarge() { // it has room for only the last part
+			last, _ := l.Catalog.Lookup(entry.Newest.Version - 1)
+			x.Staged = append(x.Staged, last)
+		}
 		x.Entries = append(x.Entries, entry)
 	}
 	l.excerpts.Store(topic.Name, x)

@@ -111,3 +111,20 @@ func TestASeekAcrossTwoFarPartsWaitsNoLongerThanOneWithinAPart(t *testing.T) {
 		}
 	})
 }
+
+func TestALateBoxBeginsALargeVersionOnlyIfItKnowsEveryPartThatTheReadNeeds(t *testing.T) {
+	behind(t, func(r *rig, late *lag) {
+		const partBytes = 300_000
+		whole := r.publishLarge("b/match", partPlan{partBytes, "a0"}, partPlan{partBytes, "b0"}, partPlan{partBytes, "a1"})
+		late.stuckAt.Add(1)
+		answer, err := r.boxes["c0"].Reader.Open(context.Background(), api.Query{Name: "b/match"})
+		(&api.Stream{Answer: answer}).Close()
+		if err == nil || object.AsRefusal(err).Reason != object.NotNow {
+			t.Errorf("with no record of the second part, it got %v", err)
+		}
+		late.stuckAt.Add(1)
+		if got, err := r.readAll("c0", api.Query{Name: "b/match"}); err != nil || !bytes.Equal(got, whole) {
+			t.Errorf("with the third in its excerpt, it got %d bytes, and %v", len(got), err)
+		}
+	})
+}
