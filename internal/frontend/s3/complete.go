@@ -56,6 +56,7 @@ func (c *call) completeUpload() error {
 		return err
 	}
 	id := c.query.Get("uploadId")
+	c.Parts.AwaitFinish(c.r.Context(), id)
 	var rec object.Record
 	var done bool
 	err = c.Parts.Finish(c.name, id, func(plan *parts.Plan, stored map[int]parts.Part) error {

@@ -98,8 +98,8 @@ type Source struct {
 type upload struct {
 	Plan
 	parts map[int]Part
-	// joining is set while the parts are being read, when nothing may change them.
-	joining bool
+	// joining is set while the parts are being read, when nothing may change them. It is closed after that.
+	joining chan struct{}
 	expiry  *time.Timer
 	// arrivingBytes is the size of the parts that are on their way.
 	arrivingBytes int64
@@ -170,7 +170,7 @@ func (s *Store) addLocked(plan Plan) *upload {
 func (s *Store) expire(u *upload) {
 	s.mu.Lock()
 	staging := u.staging
-	isIdle := u.arrivingBytes == 0 && !u.joining
+	isIdle := u.arrivingBytes == 0 && u.joining == nil
 	if isIdle {
 		s.endLocked(u)
 	} else {
@@ -265,7 +265,7 @@ func (s *Store) Finish(name object.Name, id string, publish func(*Plan, map[int]
 	if err := s.with(name, id, func(u *upload) error {
 		lent = u
 		plan = u.Plan
-		u.joining = true
+		u.joining = make(chan struct{})
 		for number, part := range u.parts {
 			part.staging = u.staging
 			stored[number] = part
@@ -277,7 +277,8 @@ func (s *Store) Finish(name object.Name, id string, publish func(*Plan, map[int]
 	err := publish(&plan, stored)
 	s.mu.Lock()
 	staging := lent.staging
-	lent.joining = false
+	close(lent.joining)
+	lent.joining = nil
 	lent.Doubt = plan.Doubt
 	lent.expiry.Reset(idleLimit)
 	if err == nil {
@@ -292,6 +293,23 @@ func (s *Store) Finish(name object.Name, id string, publish func(*Plan, map[int]
 	return nil
 }
 
+// AwaitFinish returns once no Finish of an upload is under way, or ctx has ended. On a thin link one
+// may outlast its client's patience, and a tool whose retries are refused at once soon gives up.
+func (s *Store) AwaitFinish(ctx context.Context, id string) {
+	var joining chan struct{}
+	s.mu.Lock()
+	if u := s.uploads[id]; u != nil {
+		joining = u.joining
+	}
+	s.mu.Unlock()
+	if joining != nil {
+		select {
+		case <-joining:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // with calls do under the lock, if the upload exists and may be changed.
 func (s *Store) with(name object.Name, id string, do func(*upload) error) error {
 	s.mu.Lock()
@@ -300,7 +318,7 @@ func (s *Store) with(name object.Name, id string, do func(*upload) error) error 
 	switch {
 	case u == nil || u.Name != name:
 		return errNoSuchUpload()
-	case u.joining:
+	case u.joining != nil:
 		return object.Refuse(object.NotNow, "the upload is being completed")
 	}
 	u.expiry.Reset(idleLimit)

@@ -150,3 +150,18 @@ func TestNoPartIsTakenWhileTheVolumeIsAway(t *testing.T) {
 		t.Error("an upload was begun")
 	}
 }
+
+func TestARepeatedCompletionWaitsForTheFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		go r.Finish("b/k", r.id, func(*Plan, map[int]Part) error {
+			time.Sleep(2 * idleLimit)
+			return nil
+		})
+		synctest.Wait()
+		r.AwaitFinish(t.Context(), r.id)
+		if len(r.Plans()) > 0 {
+			t.Error("the first is still under way")
+		}
+	})
+}
