@@ -3,7 +3,7 @@
 [large-files.patch](large-files.patch) applies to `d7303520`. It has `tidewater expect`, versions of up to 64 GiB, deltas between versions, one judge
 for all of the lab, a renaming of "release" to "erase", and their own journal entries. Its parts share files, so it is kept whole.
 
-It is not in the product, because:
+Its [large versions](large-versions.md) have since been ported. The rest is not in the product, because:
 
 - its run of 400 boxes broke the 10 s promise about 40,000 times, and a regression was not ruled out;
 - its new test of a read that meets several lost homes failed in CI, and took 1.4 s where a question has less;

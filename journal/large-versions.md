@@ -12,7 +12,7 @@ Only the first build and this one were built. The other rivals were rejected by 
 | question | chosen | rival, and why not |
 | --- | --- | --- |
 | Where is the list of parts? | In the record, at about two bytes a part. Links, excerpts and backups then carry it with no code. | A table of its own, as in the first build: a deploy could not link it, and a late box was never sent it. In a file: a seek would wait for two fetches. |
-| What is the version's record? | An ordinary one with no file. Eight places that took a size for a file now ask `FileBytes`. | A link, as in the first build, which no scan for files meets. It can't be staged, so it can't be a deploy's file. |
+| What is the version's record? | An ordinary one with no file. The places that took a size for a file now ask `FileBytes`. | A link, as in the first build, which no scan for files meets. It can't be staged, so it can't be a deploy's file. |
 | What holds the parts meanwhile? | A staging, as for a deploy. | The first build's own lease, which erased without proof after a restore from images. A staged version's day of grace: 192 GiB of floor for a day. |
 | What is the root? | That of any version, worked out as the bytes pass, so `deploy` needs no change. Multipart pieces come in any order, so theirs is a hash of the parts' roots. | A hash of the parts' roots for all: every client would have to know where a box cuts. |
 | How are parts erased? | In their version's entry, so the trash, write-offs and freezes treat them as they do it. For 4,096 parts a commit takes 49 ms to apply and an erasure 107 ms. For the most that S3 can make, 143 and 389 ms. Each is one run on a busy machine. | A queue, as in the first build, which must remember each erasure's cause. |
@@ -29,4 +29,35 @@ Only the first build and this one were built. The other rivals were rejected by 
 
 - A retry waited for the part before it. On a link with time for one part, the part after it took the link, and the upload failed. A retry now has the link to itself.
 - Each try of a part has its own label. With one label for a place, a try that committed late would have replaced the one in the list.
+- On an uplink of 50 Mbit/s, `aws s3 cp` of 600 MB failed. The completion moves the first pieces off the box, which took longer than the tool's minute, and its retries were refused at once.
+  A repeated completion now waits for the first, and the upload takes 133 s. `put` takes 123 s. To move those pieces earlier would send no fewer bytes, and was not built.
 
+## Measured
+
+4 GB onto twelve boxes with disks of 2 GB, with a holder killed. Each is one run on tmpfs, on a machine with a load of about 150.
+
+| | `put` | `aws s3 cp` |
+| --- | --- | --- |
+| upload | 95 s | 90 s |
+| reading it all | 32 s | 41 s |
+| most memory of the publishing box, and of any other | 180 and 93 MB | 136 and 108 MB |
+| 160 seeks of 200 KB: median, 90th percentile, worst | 6.0, 59 and 70 ms | 5.2, 59 and 62 ms |
+| the same in files of 50 MB, by turns | 5.4, 57 and 71 ms | 5.2, 58 and 147 ms |
+
+Six `put`s of 300 MB at once took their box to 209 MB. Small publishes beside them took 0.5 to 0.9 s.
+
+## Checked
+
+- `TestSoakWithLargeVersions` passed with seeds 1 to 5, the last on packet links with a site behind NAT: 11 storms, 4,600 parts and 340,000 reads. In each, an upload that met a fault left parts in `lost+found`.
+- `lab/e2e/large` has a backup and a restore, a drain, an erasure, quotas, a deploy and a rollback, `expect` in a cut, origins, and a multipart upload through a restart.
+  With `-tags faults` it also restores a backup from the middle of an upload, and joins the version from `lost+found`.
+- Once each, with parts of the real size and ordinary boxes: the leader's death and a 12 s cut of the publisher during a `put`; S3's copies, undo and ranged download; expiry into the trash.
+
+## Left
+
+1. Nothing over 4 GB was run. `lab/promises` and `lab/sim` make no large versions.
+2. A `put` whose own box dies begins again from the start.
+3. An origin's first reader waits for the whole fetch, and its parts push out the bucket's oldest files before it is certain to end.
+4. Only the first part inherits the demand for the version before.
+5. In a cut, S3's ranges and `HEAD` get no older version in the place of a large one, and no large one in the place of a newer.
+6. A box that lacks the records of more than a version's last 64 parts can't serve those by an excerpt.

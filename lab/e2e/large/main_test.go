@@ -101,17 +101,34 @@ func (c comparison) Write(got []byte) (int, error) {
 // expect reads a range, and says where its first bytes were.
 func (f film) expect(t *testing.T, b *harness.Box, name string, offset, length int64) (source string) {
 	t.Helper()
+	source, err := f.read(b, name, offset, length)
+	harness.Must(t, err)
+	return source
+}
+
+// await waits until a box serves the film, which may have replaced another.
+func (f film) await(t *testing.T, b *harness.Box, name string) {
+	t.Helper()
+	harness.Within(t, 2*harness.RepairedIn, "it is served", func() error {
+		_, err := f.read(b, name, 0, f.size)
+		return err
+	})
+}
+
+func (f film) read(b *harness.Box, name string, offset, length int64) (source string, _ error) {
 	request, _ := http.NewRequest(http.MethodGet, b.URL+"/"+name, nil)
 	if length < f.size {
 		request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	}
 	answer, err := http.DefaultClient.Do(request)
-	harness.Must(t, err)
+	if err != nil {
+		return "", err
+	}
 	defer answer.Body.Close()
 	if got, err := io.Copy(comparison{f.section(offset, length)}, answer.Body); err != nil || got != length {
-		t.Fatalf("%s at %s, from %d: %s, and %v after %d of %d bytes", name, b, offset, answer.Status, err, got, length)
+		return "", fmt.Errorf("%s at %s, from %d: %s, and %v after %d of %d bytes", name, b, offset, answer.Status, err, got, length)
 	}
-	return answer.Header.Get("Tidewater-Source")
+	return answer.Header.Get("Tidewater-Source"), nil
 }
 
 // put returns the status, or zero if there was no answer. A size of -1 is not declared.

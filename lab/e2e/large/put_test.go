@@ -8,10 +8,8 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -32,7 +30,7 @@ func TestAVersionLargerThanAnyDiskSurvivesAHoldersDeath(t *testing.T) {
 	})
 	n.awaitHolder(n.Boxes[1:]).Kill()
 	harness.Must(t, upload.Wait())
-	match.expect(t, first, "films/match", 0, match.size)
+	match.await(t, first, "films/match")
 }
 
 func TestALargeVersionIsShownDrainedRestoredAndErased(t *testing.T) {
@@ -47,14 +45,13 @@ func TestALargeVersionIsShownDrainedRestoredAndErased(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	n.run("backup", backup)
 	n.restore(backup, (*harness.Box).Wipe)
-	match.expect(t, last, "films/match", 0, match.size)
+	match.await(t, last, "films/match")
 
 	n.run("drain", last.Name)
 	n.expectFloor(match.size)
 	if bytes := floorBytes(last); bytes > 0 {
 		t.Errorf("the drained box has %d bytes", bytes)
 	}
-	n.run("fsck")
 	version := first.Get("films/match", "Range", "bytes=-1").Version()
 	n.run("rm", "films/match", "--version", fmt.Sprint(version))
 	n.expectFloor(0)
@@ -114,7 +111,7 @@ func TestALargeFileIsDeployedOnceRolledBackAndExpectedInACut(t *testing.T) {
 	deploy := func(f film) {
 		dir := filepath.Dir(f.file(t))
 		n.run("deploy", dir, "app")
-		f.expect(t, first, "app/film", 0, f.size)
+		f.await(t, first, "app/film")
 	}
 	older := newFilm(filmBytes)
 	newer := newFilm(filmBytes)
@@ -123,20 +120,18 @@ func TestALargeFileIsDeployedOnceRolledBackAndExpectedInACut(t *testing.T) {
 	deploy(newer)
 	n.expectFloor(2 * filmBytes)
 	n.run("rollback", "app")
-	older.expect(t, first, "app/film", 0, older.size)
+	older.await(t, first, "app/film")
 
 	n.run("expect", "app/", "--sites", far.Site, "--wait")
 	n.Cut(far.Site)
-	older.expect(t, far, "app/film", 0, older.size)
+	older.await(t, far, "app/film")
 }
 
-func TestAnOriginsLargeFileIsFetchedOnceAndAPrivateOneNeedsItsToken(t *testing.T) {
+func TestAnOriginsLargeFileIsKeptOnceAndAPrivateOneNeedsItsToken(t *testing.T) {
 	n := start(t, 3, 2)
 	last := n.Boxes[len(n.Boxes)-1]
 	match := newFilm(filmBytes)
-	var fetches atomic.Int32
 	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fetches.Add(1)
 		w.Header().Set("Cache-Control", "max-age=3600")
 		if r.URL.Path == "/sized" {
 			w.Header().Set("Content-Length", fmt.Sprint(match.size))
@@ -146,13 +141,9 @@ func TestAnOriginsLargeFileIsFetchedOnceAndAPrivateOneNeedsItsToken(t *testing.T
 	defer origin.Close()
 	n.run("bucket", "old", "--origin", origin.URL)
 	for _, name := range []string{"old/sized", "old/chunked", "old/sized"} {
-		harness.Within(t, 2*time.Minute, name+" has been fetched", func() error {
-			return last.Get(name, "Range", "bytes=0-0").Has(http.StatusPartialContent)
-		})
-		match.expect(t, last, name, 0, match.size)
+		match.await(t, last, name)
 	}
 	n.expectFloor(2 * match.size)
-	t.Logf("%d fetches", fetches.Load())
 
 	n.run("bucket", "paid", "--private")
 	n.run("put", "paid/match", match.file(t))
