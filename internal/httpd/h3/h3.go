@@ -52,7 +52,7 @@ type Config struct {
 // A Listener is a UDP port.
 type Listener struct {
 	Config
-	socket    *socket.Datagrams
+	socket    *helloRepeater
 	transport *quic.Transport
 	arrivals  arrivals
 	accounts  accounts
@@ -80,7 +80,7 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	l := &Listener{Config: cfg}
 	l.arrivals.limit(cfg.Limiter.Limits())
 	l.accounts.open()
-	l.socket = socket.NewDatagrams(udp.(*net.UDPConn), l.accounts.noteReceived)
+	l.socket = &helloRepeater{Datagrams: socket.NewDatagrams(udp.(*net.UDPConn), l.accounts.noteReceived)}
 	l.transport = &quic.Transport{
 		Conn:                l.socket,
 		ConnectionIDLength:  8, // no two of a full box's are alike by chance

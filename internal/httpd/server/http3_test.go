@@ -475,3 +475,22 @@ func TestAnHTTP3ClientIsTakenToBeWaitingOnlyIfItSaysSo(t *testing.T) {
 	}
 	p.limiter.CloseAll() // or the port would wait for its request
 }
+
+func TestABoxsHelloIsSentTwiceOnlyToAnAddressThatSomeBoxHasChecked(t *testing.T) {
+	t.Parallel()
+	rider := newRider()
+	rider.Tokens = quic.NewLRUTokenStore(1, 1)
+	first := newQUICPort(t, ampleRoom).serve().dial(rider)
+	other := newQUICPort(t, ampleRoom).serve()
+	until(t, "another box takes the first one's token", func() bool {
+		read(first, "/menu")
+		conn, err := rider.Dial(t.Context(), other.Addr().String())
+		must(t, err)
+		defer conn.Close()
+		<-conn.HandshakeComplete()
+		return conn.Repeats() > 0
+	})
+	if first.Repeats() > 0 {
+		t.Error("an address that nobody had checked was sent a datagram twice")
+	}
+}

@@ -19,7 +19,9 @@ import (
 
 // A Rider keeps its tickets from one box to the next. It checks no certificate.
 type Rider struct {
-	Host    string
+	Host string
+	// Tokens keeps the boxes' word for the rider's address. It may be nil.
+	Tokens  quic.TokenStore
 	tickets tickets
 }
 
@@ -53,11 +55,19 @@ type mutable struct {
 	// It reads nothing until hear has closed deaf.
 	deaf chan struct{}
 	hear func()
+	// repeats counts the datagrams that were the same as the last.
+	repeats atomic.Int64
+	last    []byte
 }
 
 func (m *mutable) ReadFrom(p []byte) (int, net.Addr, error) {
 	<-m.deaf
-	return m.PacketConn.ReadFrom(p)
+	n, from, err := m.PacketConn.ReadFrom(p)
+	if err == nil && bytes.Equal(p[:n], m.last) {
+		m.repeats.Add(1)
+	}
+	m.last = append(m.last[:0], p[:n]...)
+	return n, from, err
 }
 
 // SetReadDeadline is how quic-go stops its reader.
@@ -102,7 +112,7 @@ func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, erro
 		socket.hear()
 	}
 	secure := &tls.Config{ServerName: r.Host, NextProtos: []string{"h3"}, InsecureSkipVerify: true, ClientSessionCache: &r.tickets}
-	config := &quic.Config{HandshakeIdleTimeout: time.Minute, MaxIdleTimeout: 2 * time.Minute, KeepAlivePeriod: 10 * time.Second}
+	config := &quic.Config{HandshakeIdleTimeout: time.Minute, MaxIdleTimeout: 2 * time.Minute, KeepAlivePeriod: 10 * time.Second, TokenStore: r.Tokens}
 	conn, err := quic.DialEarly(ctx, socket, to, secure, config)
 	if err != nil {
 		udp.Close()
@@ -121,6 +131,9 @@ func (c *Conn) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	return c.client.RoundTrip(r)
 }
+
+// Repeats counts the datagrams that have come twice running.
+func (c *Conn) Repeats() int64 { return c.socket.repeats.Load() }
 
 // Mute has the connection send nothing more, not even a goodbye.
 func (c *Conn) Mute() { c.socket.isMute.Store(true) }
