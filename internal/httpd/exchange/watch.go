@@ -76,7 +76,7 @@ func (x *Exchange) Value(key any) any {
 		return int(x.try)
 	case api.HandshakeKey{}:
 		return x.conn.Handshaking()
-	case admission.Sending{}:
+	case admission.SendingKey{}:
 		return x.sending()
 	case admission.Left{}:
 		return x.dropIfLeft()
@@ -92,7 +92,7 @@ func (x *Exchange) Value(key any) any {
 
 // sending is nil if the kernel does that, or if the request is not just a read of an object.
 func (x *Exchange) sending() any {
-	sender, isCostly := x.stream.(interface{ Sending() context.Context })
+	sender, isCostly := x.stream.(interface{ Sending() *admission.Sending })
 	if !isCostly || !x.isDirect {
 		return nil
 	}

@@ -25,6 +25,8 @@ type conn struct {
 	// isMute is set once the client has failed to echo.
 	isPublisher, isMute atomic.Bool
 	streams             atomic.Int64
+	// costlyReads is for the gate.
+	costlyReads atomic.Int32
 	// movedBytes counts what quic-go has taken of all the answers.
 	movedBytes atomic.Int64
 

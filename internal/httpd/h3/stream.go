@@ -16,6 +16,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/fieldlist"
+	"harborline.example/tidewater/internal/read/admission"
 )
 
 const (
@@ -187,8 +188,10 @@ func (s *stream) readFields(from *bufio.Reader, length int64, into *fieldlist.Li
 
 func (s *stream) SetReadDeadline(t time.Time) error { return s.quic.SetReadDeadline(t) }
 
-// Sending is for admission.Sending.
-func (s *stream) Sending() context.Context { return s.quic.Context() }
+// Sending is for admission.SendingKey.
+func (s *stream) Sending() *admission.Sending {
+	return &admission.Sending{Unsent: s.quic.Context(), Reads: &s.conn.costlyReads}
+}
 
 // WillWait has nothing to do, since each stream has a goroutine.
 func (s *stream) WillWait() {}

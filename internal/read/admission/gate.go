@@ -189,7 +189,7 @@ func (g *Gate) screenLocked(ctx context.Context, unread time.Duration, bytes int
 		return nil
 	case time.Since(g.shedFirstTryAt) < tooLate && api.TryOf(ctx) > 1:
 		return g.Refuse(ctx) // which is no excess, or retries alone could keep the overload going
-	case g.isShutLocked() || g.Shedding() && unread > tooLate:
+	case g.isShutLocked() || g.Shedding() && unread > tooLate || g.isBackedUpLocked(ctx):
 		return g.shedLocked(ctx, bytes)
 	case g.inside < g.limit:
 		return nil
@@ -243,6 +243,7 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 		g.mu.Unlock()
 		return err
 	}
+	countUntilSent(ctx)
 	if g.limit == 0 || g.inside < g.limit {
 		g.inside++
 		g.mu.Unlock()
