@@ -41,7 +41,7 @@ type arrival struct {
 	at time.Time
 	// fence was read before the box's hello was sent, so a client that ends its handshake has outlasted it.
 	fence object.Version
-	// These are for when it has a slot, and when its handshake has ended. Only the first call of each counts.
+	// These each take it off a count, once.
 	noteSlot, noteProof func()
 }
 
@@ -54,10 +54,8 @@ func (l *Listener) admit(ctx context.Context, client *quic.ClientInfo) (context.
 	if l.Port.IsStopping() || !l.AwaitTurn() || counts.slotless.Load() >= 2*counts.most {
 		return nil, errNoRoom
 	}
-	a := &arrival{at: time.Now(), fence: l.Port.Fences.Position(), noteSlot: count(&counts.slotless)}
-	if client.AddrVerified {
-		a.noteProof = l.socket.expect(client.RemoteAddr)
-	} else {
+	a := &arrival{at: time.Now(), fence: l.Port.Fences.Position(), noteSlot: count(&counts.slotless), noteProof: func() {}}
+	if !client.AddrVerified {
 		a.noteProof = count(&counts.unproven)
 	}
 	context.AfterFunc(ctx, func() {

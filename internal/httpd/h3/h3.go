@@ -121,7 +121,12 @@ func (l *Listener) secure() *tls.Config {
 	usual.GetConfigForClient = nil
 	ticketless := usual.Clone()
 	ticketless.SessionTicketsDisabled = true
-	usual.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if usual.WrapSession == nil {
+		usual.WrapSession = usual.EncryptTicket
+		usual.UnwrapSession = usual.DecryptTicket
+	}
+	choosing := usual.Clone()
+	choosing.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		isOffered, isPrivate := l.Hosts(api.HostIn(hello.ServerName))
 		switch {
 		case !isOffered:
@@ -129,9 +134,9 @@ func (l *Listener) secure() *tls.Config {
 		case isPrivate:
 			return ticketless, nil
 		}
-		return nil, nil
+		return l.socket.watchTickets(usual, hello), nil
 	}
-	return usual
+	return choosing
 }
 
 var errNotOffered = errors.New("this host name is not served over HTTP/3")

@@ -1,7 +1,11 @@
 package h3
 
 import (
+	"bytes"
+	"context"
+	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 
 	"harborline.example/tidewater/internal/sys/socket"
@@ -11,15 +15,30 @@ import (
 // quic-go then waits a fixed 200 ms. On a link that loses 1%, that was the p99 of a returning rider's read: journal/http3.md.
 type helloRepeater struct {
 	*socket.Datagrams
-	// proven has the netip.AddrPort of each handshake that came with a good token. To any other, a box may send only thrice what it has had.
+	// proven has the netip.AddrPort of each handshake whose ticket was given at the same address. To any other, a box may send only thrice what it has had.
 	proven sync.Map
 }
 
-// expect notes a handshake from an address that is proven, until forget is called.
-func (h *helloRepeater) expect(client net.Addr) (forget func()) {
-	address := client.(*net.UDPAddr).AddrPort()
-	h.proven.Store(address, nil)
-	return sync.OnceFunc(func() { h.proven.Delete(address) })
+// watchTickets gives a handshake a Config whose tickets have the client's address, and which proves that if the client's own has it.
+// QUIC's tokens would do too, but Chromium drops one that comes before its ticket, as half of quic-go's do.
+func (h *helloRepeater) watchTickets(usual *tls.Config, hello *tls.ClientHelloInfo) *tls.Config {
+	client := hello.Conn.RemoteAddr().(*net.UDPAddr).AddrPort()
+	mark := client.Addr().Unmap().AppendTo([]byte("tidewater address "))
+	handshake := hello.Context()
+	own := usual.Clone()
+	own.WrapSession = func(conn tls.ConnectionState, session *tls.SessionState) ([]byte, error) {
+		session.Extra = append(session.Extra, mark)
+		return usual.WrapSession(conn, session)
+	}
+	own.UnwrapSession = func(ticket []byte, conn tls.ConnectionState) (*tls.SessionState, error) {
+		session, err := usual.UnwrapSession(ticket, conn)
+		if session != nil && slices.ContainsFunc(session.Extra, func(extra []byte) bool { return bytes.Equal(extra, mark) }) {
+			h.proven.Store(client, nil)
+			context.AfterFunc(handshake, func() { h.proven.Delete(client) })
+		}
+		return session, err
+	}
+	return own
 }
 
 // WriteMsgUDP is how quic-go sends.

@@ -476,21 +476,17 @@ func TestAnHTTP3ClientIsTakenToBeWaitingOnlyIfItSaysSo(t *testing.T) {
 	p.limiter.CloseAll() // or the port would wait for its request
 }
 
-func TestABoxsHelloIsSentTwiceOnlyToAnAddressThatSomeBoxHasChecked(t *testing.T) {
+func TestABoxsHelloIsSentTwiceOnlyToTheAddressAtWhichATicketWasGiven(t *testing.T) {
 	t.Parallel()
-	rider := newRider()
-	rider.Tokens = quic.NewLRUTokenStore(1, 1)
-	first := newQUICPort(t, ampleRoom).serve().dial(rider)
+	first := newQUICPort(t, ampleRoom).serve()
 	other := newQUICPort(t, ampleRoom).serve()
-	until(t, "another box takes the first one's token", func() bool {
-		read(first, "/menu")
-		conn, err := rider.Dial(t.Context(), other.Addr().String())
-		must(t, err)
-		defer conn.Close()
-		<-conn.HandshakeComplete()
-		return conn.Repeats() > 0
-	})
-	if first.Repeats() > 0 {
-		t.Error("an address that nobody had checked was sent a datagram twice")
+	for from, wantsRepeat := range map[string]bool{"127.0.0.1": true, "127.0.0.2": false} {
+		rider := first.giveTicket()
+		rider.From = from
+		conn := other.dial(rider)
+		read(conn, "/menu")
+		if conn.Repeats() > 0 != wantsRepeat || !conn.ConnectionState().Used0RTT {
+			t.Errorf("from %s, %d datagrams came twice, and early data was taken: %v", from, conn.Repeats(), conn.ConnectionState().Used0RTT)
+		}
 	}
 }

@@ -20,8 +20,8 @@ import (
 // A Rider keeps its tickets from one box to the next. It checks no certificate.
 type Rider struct {
 	Host string
-	// Tokens keeps the boxes' word for the rider's address. It may be nil.
-	Tokens  quic.TokenStore
+	// From is the address that it dials from, or is empty for any.
+	From    string
 	tickets tickets
 }
 
@@ -102,7 +102,7 @@ func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	udp, err := net.ListenPacket("udp", ":0")
+	udp, err := net.ListenPacket("udp", r.From+":0")
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, erro
 		socket.hear()
 	}
 	secure := &tls.Config{ServerName: r.Host, NextProtos: []string{"h3"}, InsecureSkipVerify: true, ClientSessionCache: &r.tickets}
-	config := &quic.Config{HandshakeIdleTimeout: time.Minute, MaxIdleTimeout: 2 * time.Minute, KeepAlivePeriod: 10 * time.Second, TokenStore: r.Tokens}
+	config := &quic.Config{HandshakeIdleTimeout: time.Minute, MaxIdleTimeout: 2 * time.Minute, KeepAlivePeriod: 10 * time.Second}
 	conn, err := quic.DialEarly(ctx, socket, to, secure, config)
 	if err != nil {
 		udp.Close()
