@@ -51,7 +51,7 @@ The check offers a starved site eight times what it can serve, in reads of 200 K
 | the gate as it was, which lets a read go at its first bytes | 38 | 3 |
 | a read keeps its place until it is sent, for 2 s at most | 42; 46 | 8; 12 |
 | and counts as three | 37 | 5 |
-| **it keeps its place, and a connection that is still sending gets no more** | 40 | 43 |
+| **it keeps its place, and a connection that is still sending gets no more** | 40; 29 | 43; 35 |
 
 Sending is most of such a read's CPU, so the first guess was that the gate had only to count it. But the answers' heads came in 0.5 s and their bodies took over 7. quic-go's pacer sends ten packets at a time and sleeps,
 and a late box wakes it once in 60 ms. So a few connections held hundreds of answers while the box showed little lag, and the gate opened further. The last row's two parts were not tried apart.
@@ -71,13 +71,17 @@ With no such way out, a burst of 2,000 handshakes cost 5 of 1,160 requests, and 
 | HTTP/2 | 190 | 525 |
 | HTTP/3 | 73 | 272 |
 | the box's hello sent twice, to an address that a token proves | 73 | 268 |
-| **to one that a ticket proves** | RESULT |
+| **to one that a ticket proves** | 73 | 228 |
+| the same, with an attack on its cores; on shared cores | 76; 78 | 263; 276 |
 
-The 2% at 270 ms had lost one of the two datagrams of the box's hello. The client can then acknowledge nothing, and quic-go waits a fixed 200 ms, even if a token has told it the round trip.
+The p99 lies at a cliff. Over 250 ms were 20 samples at first, 15 with tokens, and 10, 14 and 15 in the last three runs. So the aim was met in the one quiet run, by one sample.
+What is left is probably the loss of the client's own hello, which no box can hasten. That was not traced.
+
+By quic-go's source, 2% of riders lose one of the two datagrams of the box's hello. The client can then acknowledge nothing, and quic-go waits a fixed 200 ms, even if a token has told it the round trip.
 An address that is not proven may be sent only three times what it has sent, which leaves no room for a copy. Only half of Chromium's returns had a token, probably because quic-go shuffles it with the ticket.
 So the ticket has the address. A rider whose address has changed gets no copy, and a radio that loses packets in bursts may lose both.
 
-With a Go client, 1,000 of 1,000 moves to another site's box used early data, at 68/252 ms against HTTP/2's 192/1,226. A read of 256 KB took 306/875 against 337/597, since quic-go has only Reno.
+With a Go client and tokens, 1,000 of 1,000 moves to another site's box used early data, at 68/252 ms against HTTP/2's 192/1,226. A read of 256 KB took 306/875 against 337/597, since quic-go has only Reno.
 
 | the box's µs of CPU for a read, on loopback, median of three | 5 KB | 256 KB | a new connection |
 | --- | --- | --- | --- |

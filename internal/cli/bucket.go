@@ -56,8 +56,8 @@ func bucket(in *invocation) *cobra.Command {
 	// Keeps publishes going when the trusted disks are full. Off, since a version with no trusted copy is lost with three ordinary boxes.
 	// Turn it on for what can be made again, such as live video. The gain was not measured: journal/keepers.md.
 	allowUnkept := flags.Bool("allow-unkept", false, "acknowledge a publish though no trusted box has room for it; undo it with --allow-unkept=false")
-	// Takes a returning rider's small read from three round trips to one. Off, since a read costs several times the CPU, and a large one
-	// is slower on a lossy link. Turn it on for names that serve pages and small objects, and not video: journal/http3.md.
+	// Takes a returning rider's small read from 190 ms to 73 on a radio link. Off, since a read costs 2.5 to 4 times the CPU, and a large one
+	// is slower at p99. Turn it on for names that serve pages and small objects, and not video: journal/http3.md.
 	http3 := flags.Bool("http3", false, "offer HTTP/3 at the bucket's host names, on UDP at the riders' port; undo it with --http3=false")
 	// Let the bucket's services keep state and call other servers. Off, since any caller can then fill the bucket or load that server, and
 	// the services no longer run on ordinary boxes. Turn them on for a service that needs them: journal/services-that-remember.md.

@@ -44,7 +44,7 @@ func (r *Rider) HasTicket() bool { return r.tickets.last.Load() != nil }
 type Conn struct {
 	*quic.Conn
 	host   string
-	client *http3.ClientConn
+	client func() *http3.ClientConn
 	socket *mutable
 }
 
@@ -119,17 +119,27 @@ func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, erro
 		return nil, err
 	}
 	context.AfterFunc(conn.Context(), func() { udp.Close() })
-	client := (&http3.Transport{DisableCompression: true}).NewClientConn(conn)
+	client := sync.OnceValue(func() *http3.ClientConn { return (&http3.Transport{DisableCompression: true}).NewClientConn(conn) })
 	return &Conn{Conn: conn, host: r.Host, client: client, socket: socket}, nil
 }
 
 // RoundTrip sends a request to the rider's host name, unless it has another. Only a method of http3.MethodGet0RTT goes as early data.
+// That is not for the race detector: quic-go's client has a race between opening a stream and the end of such a handshake.
 func (c *Conn) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Host == r.URL.Host {
 		r = r.Clone(r.Context())
 		r.Host = c.host
 	}
-	return c.client.RoundTrip(r)
+	if r.Method != http3.MethodGet0RTT {
+		select {
+		case <-c.HandshakeComplete():
+		case <-c.Context().Done():
+			return nil, context.Cause(c.Context())
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	}
+	return c.client().RoundTrip(r)
 }
 
 // Repeats counts the datagrams that have come twice running.
