@@ -51,7 +51,7 @@ The check offers a starved site eight times what it can serve, in reads of 200 K
 | the gate as it was, which lets a read go at its first bytes | 38 | 3 |
 | a read keeps its place until it is sent, for 2 s at most | 42; 46 | 8; 12 |
 | and counts as three | 37 | 5 |
-| **it keeps its place, and a connection that is still sending gets no more** | 40; 29 | 43; 35 |
+| **it keeps its place, and a connection that is still sending gets no more** | 40; 29; 47 | 43; 35; 64 |
 
 Sending is most of such a read's CPU, so the first guess was that the gate had only to count it. But the answers' heads came in 0.5 s and their bodies took over 7. quic-go's pacer sends ten packets at a time and sleeps,
 and a late box wakes it once in 60 ms. So a few connections held hundreds of answers while the box showed little lag, and the gate opened further. The last row's two parts were not tried apart.

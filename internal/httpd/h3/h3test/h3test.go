@@ -120,6 +120,11 @@ func (r *Rider) dial(ctx context.Context, addr string, isDeaf bool) (*Conn, erro
 	}
 	context.AfterFunc(conn.Context(), func() { udp.Close() })
 	client := sync.OnceValue(func() *http3.ClientConn { return (&http3.Transport{DisableCompression: true}).NewClientConn(conn) })
+	select {
+	case <-conn.HandshakeComplete():
+		client() // which also answers a box that asks whether it is there
+	default:
+	}
 	return &Conn{Conn: conn, host: r.Host, client: client, socket: socket}, nil
 }
 
