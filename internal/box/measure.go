@@ -102,8 +102,8 @@ func (b *box) measureDelivery(p *metrics.Page) {
 		p.Counter("placement_decisions_total", "Placement rules that fired.", uint64(count), "rule", rule)
 	}
 	p.Gauge("placement_slow_seconds", "The wait that only the slowest few reads in a hundred pass in this neighbourhood, which placement is trying to beat.", placed.Slow.Seconds())
+	p.Gauge("placement_prefetch_price", "How many slow reads a prefetch must expect to save for each megabyte that it may waste.", placed.Price*1e6)
 	for rule, y := range placed.Yields.All() {
-		p.Gauge("placement_prefetch_price", "How many slow reads a prefetch must expect to save for each megabyte that it may waste.", placed.Prices[rule]*1e6, "rule", rule.String())
 		p.Counter("placement_ahead_bytes_total", "Bytes brought into the site before anyone there asked.", uint64(y.Ahead), "rule", rule.String())
 		p.Counter("placement_ahead_read_bytes_total", "Bytes brought into the site before anyone there asked, and then read.", uint64(y.Read), "rule", rule.String())
 	}

@@ -115,8 +115,9 @@ type Stats struct {
 	Clones, Prefetches, Dissolves, Migrations int64
 	Yields                                    placement.Yields
 	// Slow is the wait that placement is now trying to beat.
-	Slow   time.Duration
-	Prices placement.Prices
+	Slow time.Duration
+	// Price is what a guess must expect to save for each byte that it may waste.
+	Price float64
 }
 
 // New makes an Engine, which remembers what an earlier run learned. It needs Attach before it runs.
@@ -208,7 +209,7 @@ func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 		}
 		inSite = inSite || m.Site == e.self.Site
 	}
-	return placement.FactsOf(rec, piece, floor, !inSite && e.Scent.IsLead(rec.Name, piece))
+	return placement.FactsOf(rec, piece, floor, inSite, !inSite && e.Scent.IsLead(rec.Name, piece))
 }
 
 // Read counts a read of a piece. It implements fetch.Placement.
@@ -255,6 +256,6 @@ func (e *Engine) Stats() Stats {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.stats.Yields = e.table.Yields
-	e.stats.Slow, e.stats.Prices = e.table.Terms()
+	e.stats.Slow, e.stats.Price = e.table.Terms()
 	return e.stats
 }

@@ -12,8 +12,8 @@ import (
 // its way.
 const maxFillingBytes = 2 * object.PieceBytes
 
-// Each read of a client's earns messagesPerRead of any background work. Bytes are bounded by the table's prices.
-const messagesPerRead = 2
+// Each read of a client's earns messagesPerRead of any background work. That is only a bound: the table's price says which guesses are worth their messages.
+const messagesPerRead = 4
 
 // costOf counts a request, an answer for each chunk, and one for the hashes that go with several.
 func costOf(bytes int64) budget.Cost {

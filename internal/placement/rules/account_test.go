@@ -3,7 +3,6 @@ package rules
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 )
 
@@ -22,9 +21,8 @@ func TestNoAccountMakesAFigureThatIsNotFinite(t *testing.T) {
 		}
 		l.Pool(claimed)
 		l.browse(random, 1, 1)
-		slow, prices := l.Terms()
-		price := slices.Max(prices[:])
-		if slow < firstWait || !isFinite(price) || !isFinite(float64(l.rent)) {
+		slow, price := l.Terms()
+		if slow < firstWait || !isFinite(price) || !isFinite(float64(l.tail.costOf(slow))) || !isFinite(float64(l.rent)) {
 			t.Fatalf("after %+v a wait of %v is slow, the price is %v and the rent is %v", claimed, slow, price, l.rent)
 		}
 	}

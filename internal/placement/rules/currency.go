@@ -30,10 +30,10 @@ const (
 	secondsPerCost = 1
 )
 
-// waitCost is the cost of one wait. The job is the slowest hundredth of reads, so a wait costs next to nothing below
-// the one that is slow, and about 1 above it. In a cold network that is a long way, and in a warm one any that leaves the site.
-func waitCost(wait, slow time.Duration) Cost {
-	x := float64(wait) / float64(slow)
+// waitCost is the cost of one wait, to a disk: next to nothing within a site, and about 1 beyond it. Unlike a guess's gain it is the same
+// however many reads miss. To keep a copy wastes no bytes, and a disk that gave up on starts while most reads miss would never have fewer miss.
+func waitCost(wait time.Duration) Cost {
+	x := float64(wait) / float64(firstWait)
 	x = x * x * x
 	return Cost(x*x/(1+x*x)*(1+float64(wait)/float64(doubleCost)) + wait.Seconds()/secondsPerCost)
 }
@@ -48,12 +48,12 @@ type Trip struct {
 }
 
 // saved is what a copy earns by serving bytes in place of the trip, to a reader who with the chance start is waiting on them.
-func (t Trip) saved(bytes int64, start float64, slow time.Duration) Cost {
+func (t Trip) saved(bytes int64, start float64) Cost {
 	perByte := siteCostPerByte
 	if t.Uplink {
 		perByte = uplinkCostPerByte + uplinkCostPerSecond/max(t.UplinkBytesPerSecond, leastUplinkBytesPerSecond)
 	}
-	return requestCost + Cost(start)*waitCost(t.Delay, slow) + Cost(perByte*float64(bytes))
+	return requestCost + Cost(start)*waitCost(t.Delay) + Cost(perByte*float64(bytes))
 }
 
 // Scales are placement's time scales. They all follow from one setting. Everything else is counted in reads.

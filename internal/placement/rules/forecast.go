@@ -18,7 +18,7 @@ const (
 	// Each trait has up to traitCells values, each with a weight.
 	traitCells = 1024
 	// A weight moves as if it had firstEvidence behind it at first, and never more than mostEvidence, so that it keeps adapting.
-	firstEvidence = 3
+	firstEvidence = 5
 	mostEvidence  = 400
 	// Before any correction, a piece is credited with priorReads, and with newsReads for each report from another site.
 	priorReads = 0.1
@@ -27,6 +27,10 @@ const (
 	supersededShare = 1.0 / 16
 	// firstStretch is the nearest future, in reads, that an outlook tells from the rest.
 	firstStretch = 16.0
+	// A guess is given leastSoonReads to pay, or soonShare of the box's experience if that is more. Whatever will be worth fetching
+	// is best fetched early, so a new box is no more timid than one that has run for an hour.
+	leastSoonReads = 256
+	soonShare      = 1.0 / 8
 )
 
 type weight struct{ Log, Evidence float32 }
@@ -53,48 +57,60 @@ const (
 	// traitSize and traitNews, the count of other sites' reports, say most of a piece that has hardly been read here. A large catalogue is mostly those.
 	traitSize
 	traitNews
+	// From traitKin on are two for each kinship, if it has not been read here.
+	traitKin
 	// traitNewsAge is how lately another site said that it was reading it, and traitReporter which site that was.
-	traitNewsAge
+	traitNewsAge = iota + 2*kinships - 1
 	traitReporter
 	// traitFolder is its folder, if it has not been read here: a site has its own tastes.
 	traitFolder
 	traits
 )
 
-// describe gives an entry's traits, and the rate that its counts alone suggest, as they will be at a moment if it isn't read before.
-func (t *Table) describe(e *entry, at tick) (cells [traits]int, rate float64) {
+// describe gives an entry's traits, and the rate that its counts alone suggest, as they are now.
+func (t *Table) describe(e *entry) (cells [traits]int, rate float64) {
+	kind := e.kind()
+	cells[traitSize] = (kind<<1|oneIf(e.reads > 0))<<4 | log4(tick(e.bytes>>10))
+	cells[traitNews] = (kind<<2|log2(e.reads+0.5, 3))<<3 | log2(e.news, 7)
+	if e.news > 0 && e.reads == 0 {
+		cells[traitReporter] = 1 + int(e.reporter)
+	}
+	if e.reads == 0 {
+		cells[traitFolder] = 1 + int(e.kin[inFolder])%(traitCells-1)
+	}
+	if e.reads == 0 && e.index == 0 {
+		t.families.describe(e, cells[traitKin:])
+	}
+	rate = t.describeAt(e, t.clock, &cells)
+	return cells, rate
+}
+
+func (e *entry) kind() int { return oneIf(e.tiled)<<2 | oneIf(e.lead)<<1 | oneIf(e.index > 0) }
+
+// describeAt sets the traits that change with time, and gives the rate, as they will be at a moment if the entry isn't read before.
+func (t *Table) describeAt(e *entry, at tick, cells *[traits]int) (rate float64) {
 	life := at - e.born
 	quiet := life
 	if e.reads > 0 {
 		quiet = at - e.read
 	}
-	kind := oneIf(e.tiled)<<2 | oneIf(e.lead)<<1 | oneIf(e.index > 0)
-	cells[traitHistory] = (kind<<3|log2(e.reads+0.5, 7))<<4 | log4(quiet)
+	cells[traitHistory] = (e.kind()<<3|log2(e.reads+0.5, 7))<<4 | log4(quiet)
+	cells[traitOverdue] = 0
 	if e.reads >= 2 && quiet < life {
 		cells[traitOverdue] = 1 + log2(e.reads*float32(quiet)/float32(life-quiet), 10)
 	}
 	cells[traitOverdue] |= oneIf(e.superseded) << 4
-	cells[traitSize] = (kind<<1|oneIf(e.reads > 0))<<4 | log4(tick(e.bytes>>10))
-	cells[traitNews] = (kind<<2|log2(e.reads+0.5, 3))<<3 | log2(e.news, 7)
 	if e.news > 0 {
 		cells[traitNewsAge] = oneIf(e.reads > 0)<<5 | (1 + log4(at-e.told))
 	}
-	if e.news > 0 && e.reads == 0 {
-		cells[traitReporter] = 1 + int(e.reporter)
-	}
-
-	if e.reads == 0 {
-		cells[traitFolder] = 1 + int(e.folder)%(traitCells-1)
-	}
-
 	rate = (float64(e.reads) + priorReads + newsReads*float64(e.news)) / float64(int(life)+len(t.entries))
 	if e.superseded {
 		rate *= supersededShare
 	}
-	return cells, rate
+	return rate
 }
 
-func (f *forecast) correct(cells [traits]int, rate float64) float64 {
+func (f *forecast) correct(cells *[traits]int, rate float64) float64 {
 	var sum float32
 	for trait, cell := range cells {
 		sum += f.Weights[trait][cell].Log
@@ -104,8 +120,8 @@ func (f *forecast) correct(cells [traits]int, rate float64) float64 {
 
 // learn takes an entry that is about to be read, or one that was drawn at random.
 func (f *forecast) learn(t *Table, e *entry, read bool) {
-	cells, rate := t.describe(e, t.clock)
-	odds := f.correct(cells, rate) * float64(len(t.entries)) / controlsPerRead
+	cells, rate := t.describe(e)
+	odds := f.correct(&cells, rate) * float64(len(t.entries)) / controlsPerRead
 	p := float32(odds / (1 + odds))
 	for trait, cell := range cells {
 		w := &f.Weights[trait][cell]
@@ -114,18 +130,34 @@ func (f *forecast) learn(t *Table, e *entry, read bool) {
 	}
 }
 
-// outlook is an entry's read rate, averaged over whichever stretch from now makes it highest, and how many reads it should get in all.
-// The box looks as far ahead as it has behind it, and no further than the version is likely to stay the newest.
-func (t *Table) outlook(e *entry) (rate, reads float64) {
+// An outlook is what the forecast expects of an entry.
+type outlook struct {
+	// rate is averaged over whichever stretch from now makes it highest.
+	rate float64
+	// reads are expected in all, and soon of them within the time that a guess is given to pay.
+	reads, soon float64
+}
+
+// outlook looks as far ahead as the box has behind it, and no further than the version is likely to stay the newest.
+func (t *Table) outlook(e *entry) (o outlook) {
 	horizon := min(t.counted, t.memory())
+	soon := max(leastSoonReads, soonShare*horizon)
 	if e.lasted != 0 {
-		horizon = min(horizon, float64(max(e.lasted, uint32(t.clock-e.published))))
+		lasts := float64(max(e.lasted, uint32(t.clock-e.published)))
+		horizon = min(horizon, lasts)
+		soon = min(soon, lasts)
 	}
+	if horizon == 0 {
+		return o
+	}
+	cells, _ := t.describe(e)
 	// The stretches grow as the traits' buckets do.
-	for from, to := 0.0, firstStretch; from < horizon; from, to = to, 4*to {
-		to = min(to, horizon)
-		reads += (to - from) * t.forecast.correct(t.describe(e, t.clock+tick((from+to)/2)))
-		rate = max(rate, reads/to)
+	for from, to := 0.0, firstStretch; from < max(horizon, soon); from, to = to, 4*to {
+		to = min(to, max(horizon, soon))
+		rate := t.forecast.correct(&cells, t.describeAt(e, t.clock+tick((from+to)/2), &cells))
+		o.soon += rate * math.Dim(min(to, soon), from)
+		o.reads += rate * math.Dim(min(to, horizon), from)
+		o.rate = max(o.rate, o.reads/min(to, horizon))
 	}
-	return rate, reads
+	return o
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -9,8 +10,7 @@ import (
 
 // expected is the reads that the table foresees of a piece.
 func (l *lead) expected(p object.Piece) float64 {
-	_, reads := l.outlook(l.find(p))
-	return reads
+	return l.outlook(l.find(p)).reads
 }
 
 // firstReads lists two kinds of object, has ten of the odd kind read for each of the even,
@@ -115,19 +115,22 @@ func TestAThinLinkIsSpentOnTheBestOfManyCandidates(t *testing.T) {
 	for range 5000 {
 		l.read(piece(objects+1, 0), true)
 	}
-	l.prices = Prices{}
+	l.price = math.Inf(1)
 	for v := 1; v <= objects; v++ {
 		f := factsOf(piece(v, 0))
 		if v%smallOneIn == 0 {
 			f.Bytes = 1000
 		}
 		l.List(f, 0)
-		l.consider(l.find(f.Piece))
+	}
+	l.price = 0
+	for i := range l.entries {
+		l.consider(&l.entries[i])
 	}
 	for i := range 500 {
 		if p, ok := l.NextPrefetch(); !ok || p.Piece.Version%smallOneIn != 0 {
 			t.Fatalf("prefetch %d is %v, while small objects that are as likely to be read are waiting", i, p)
 		}
-		l.prices = Prices{}
+		l.price = 0
 	}
 }

@@ -81,14 +81,14 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	e.opening = e.opening | chunks
 	e.active = now
 	t.hints.Kinds[hint].give(kindKeeps)
-	t.hints.Folders[hint][e.folder%hintFolders].give(folderKeeps)
+	t.hints.Folders[hint][e.kin[inFolder]%hintFolders].give(folderKeeps)
 }
 
 // ExpectSibling takes the hint of a new name, and reports true, unless its folder has no readers here.
 func (t *Table) ExpectSibling(f Facts, now time.Duration) bool {
-	s := &t.hints.Siblings[f.Folder%siblingFolders]
-	if s.Folder != f.Folder {
-		*s = siblings{Folder: f.Folder}
+	s := &t.hints.Siblings[f.Kin[inFolder]%siblingFolders]
+	if s.Folder != f.Kin[inFolder] {
+		*s = siblings{Folder: f.Kin[inFolder]}
 	}
 	if s.Unread == maxUnreadSiblings {
 		return false
@@ -105,7 +105,7 @@ func (h *hints) began(t *Table, e *entry) (followed bool) {
 	if followed {
 		h.Kinds[e.hint].Followed++
 		h.Grades[e.hint][e.grade].Followed++
-		h.Folders[e.hint][e.folder%hintFolders].Followed++
+		h.Folders[e.hint][e.kin[inFolder]%hintFolders].Followed++
 		h.Delay[e.hint] += (waited - h.Delay[e.hint]) * delayWeight
 	}
 	e.hint = 0
@@ -144,7 +144,7 @@ func (h *hints) chance(e *entry) float64 {
 		return h.guessChance(e.hint, e.grade)
 	}
 	kind := h.Kinds[e.hint]
-	folder := h.Folders[e.hint][e.folder%hintFolders]
+	folder := h.Folders[e.hint][e.kin[inFolder]%hintFolders]
 	usual := kind.Followed / (kind.Given + 1)
 	// This hint is not yet among those that could have been followed.
 	return float64(min(1, (folder.Followed+usualWeight*usual)/(max(0, folder.Given-1)+usualWeight)))

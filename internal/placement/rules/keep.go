@@ -50,6 +50,8 @@ type appraisal struct {
 	trip Trip
 	// reads are expected in all, and chance is that of at least one that waits on it.
 	reads, chance float64
+	// soon is the chance of one within the time that a guess is given to pay.
+	soon float64
 }
 
 func (t *Table) appraise(e *entry) (Worth, appraisal) {
@@ -58,19 +60,18 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	if e.index > 0 && !e.tiled {
 		start = float64(e.starts / (max(e.starts, e.reads) + seekPrior))
 	}
-	rate, reads := t.outlook(e)
+	ahead := t.outlook(e)
 	hinted, hintRate := t.hints.outlook(t, e)
 	if e.hint == NewSibling && hintRate > 0 && e.news == 0 {
-		// what became of its last few siblings is fresher evidence
-		rate = 0
-		reads = 0
+		ahead = outlook{} // what became of its last few siblings is fresher evidence
 	}
-	a.reads = reads
-	a.chance = 1 - (1-hinted)*math.Exp(-reads*start)
-	saved := Cost(rate) * a.trip.saved(int64(e.bytes), start, t.slow)
+	a.reads = ahead.reads
+	a.chance = 1 - (1-hinted)*math.Exp(-ahead.reads*start)
+	a.soon = 1 - (1-hinted)*math.Exp(-ahead.soon*start)
+	saved := Cost(ahead.rate) * a.trip.saved(int64(e.bytes), start)
 	if hintRate > 0 {
 		a.trip = t.tripOut(e) // a box that isn't its lead can't tell that the site has it
-		saved += Cost(hintRate) * a.trip.saved(int64(e.bytes), 1, t.slow)
+		saved += Cost(hintRate) * a.trip.saved(int64(e.bytes), 1)
 	}
 	if t.isExpected(e) {
 		return expectedWorth, a

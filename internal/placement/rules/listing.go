@@ -13,6 +13,9 @@ const (
 	// folder, a name that nobody is known to have read is too unlikely to be worth an entry.
 	listedPerRead = 64
 	maxListed     = 16384
+	// Looking a name up costs a tenth of a read. So beyond the first savedNames, each read pays for only paidPerRead of them.
+	savedNames  = 8192
+	paidPerRead = 8
 	// maxFolders bounds those whose progress is remembered, at about 1 MB.
 	maxFolders = 4096
 )
@@ -22,6 +25,8 @@ const (
 type Listing struct {
 	names   func(after object.Name, limit int) []object.Name
 	folders *simplelru.LRU[string, *bookmark]
+	// unpaid is the names that have been listed, less those that reads have paid for.
+	unpaid int
 }
 
 // A bookmark is how far a folder has been listed.
@@ -37,6 +42,10 @@ func NewListing(names func(after object.Name, limit int) []object.Name) *Listing
 
 // Read returns some more of the names in the folder of one that was read. Those in folders below it are passed over.
 func (l *Listing) Read(read object.Name) (siblings []object.Name) {
+	l.unpaid = max(0, l.unpaid-paidPerRead)
+	if l.unpaid >= savedNames {
+		return nil
+	}
 	folder := read.Folder()
 	b, ok := l.folders.Get(folder)
 	if !ok {
@@ -47,6 +56,7 @@ func (l *Listing) Read(read object.Name) (siblings []object.Name) {
 		return nil
 	}
 	names := l.names(b.after, listedPerRead)
+	l.unpaid += len(names)
 	b.listed += listedPerRead
 	if len(names) < listedPerRead {
 		b.listed = maxListed

@@ -38,3 +38,18 @@ func TestOnlyFoldersThatAreReadAreListed(t *testing.T) {
 		t.Errorf("it walked %d names of one large folder", walked)
 	}
 }
+
+func TestReadsInEverNewFoldersListOnlyAFewNamesEach(t *testing.T) {
+	const reads = 10_000
+	walked := 0
+	listing := NewListing(func(after object.Name, limit int) []object.Name {
+		walked += limit
+		return slices.Repeat([]object.Name{after + "x"}, limit)
+	})
+	for i := range reads {
+		listing.Read(object.Name(fmt.Sprint(i, "/7")))
+	}
+	if walked < paidPerRead*reads || walked > savedNames+listedPerRead+paidPerRead*reads {
+		t.Errorf("%d reads had %d names walked", reads, walked)
+	}
+}

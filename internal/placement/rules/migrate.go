@@ -99,7 +99,7 @@ func (c *ClaimSet) Enter(claim Claim, home roster.Site, bytes int64, s Scales) (
 	// A holder doesn't know the claimant's link, and takes it for a middling one.
 	const usualBytesPerSecond = 45e6
 	trip := Trip{Delay: best.Delay, Uplink: true, UplinkBytesPerSecond: usualBytesPerSecond}
-	pays := Cost(bySite[c.leader]*led.Seconds())*trip.saved(min(bytes, object.PieceBytes), 1, firstWait) >= trip.saved(bytes, 0, firstWait)
+	pays := Cost(bySite[c.leader]*led.Seconds())*trip.saved(min(bytes, object.PieceBytes), 1) >= trip.saved(bytes, 0)
 	fits := best.From.DiskBytes == 0 || float64(bytes) <= diskShare*float64(best.From.DiskBytes)
 	if c.leader != claim.From.Site || led < s.Steady() || !pays || !fits {
 		return "", ""

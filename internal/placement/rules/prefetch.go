@@ -48,7 +48,7 @@ func (t *Table) gain(e *entry) (Worth, float64) {
 	if t.rent > 0 && a.chance < leastFullDiskChance {
 		return worth, 0
 	}
-	saved := a.chance * float64(waitCost(a.trip.Delay, t.slow))
+	saved := a.soon * float64(t.tail.costOf(a.trip.Delay))
 	return worth, saved / (max(leastWasted, 1-a.chance) * weigh(bytes))
 }
 
@@ -65,7 +65,7 @@ func (t *Table) propose(e *entry) {
 		return
 	}
 	worth, gain := t.gain(e)
-	if gain < t.prices[t.reasonOf(e)] || worth < rentMargin*t.rent {
+	if gain < t.price || worth < rentMargin*t.rent {
 		return
 	}
 	ps := &t.candidates
@@ -103,7 +103,7 @@ func (t *Table) Prefetch(p object.Piece) (Prefetch, bool) {
 		return Prefetch{}, false
 	}
 	worth, gain := t.gain(e)
-	if gain < t.prices[t.reasonOf(e)] || worth < rentMargin*t.rent {
+	if gain < t.price || worth < rentMargin*t.rent {
 		return Prefetch{}, false
 	}
 	return t.charge(e, e.lacks(), t.reasonOf(e)), true

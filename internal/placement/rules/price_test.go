@@ -3,29 +3,53 @@ package rules
 import (
 	"math"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 )
 
-func TestARuleThatIsNotReadGrowsDearAndOneThatIsReadDoesNot(t *testing.T) {
-	a := Account{Boxes: 1, Needed: 1000e6, Allowed: 1000e6}
-	a.Rules[ForListing] = Balance{Wasted: 250e6, Read: 10e6}
-	a.Rules[ForNextRange] = Balance{Wasted: 250e6, Read: 600e6}
-	prices := a.prices(leastPrice)
-	if prices[ForListing] < 50*leastPrice || prices[ForNextRange] > 1.5*leastPrice {
-		t.Errorf("for the same waste, listing pays %.1f times the least price and next ranges %.1f",
-			prices[ForListing]/leastPrice, prices[ForNextRange]/leastPrice)
+// gainOf is what a guess at a new piece would save for each byte, if it had some chance and came from so far.
+func (l *lead) gainOf(version int, strength float64, floor time.Duration) float64 {
+	f := factsOf(piece(version, 0))
+	f.Floor = floor
+	l.Guessed(f, NextName, whole, strength, l.now)
+	_, gain := l.gain(l.find(f.Piece))
+	return gain
+}
+
+// missing has so many of a neighbourhood's thousand reads wait so long.
+func (l *lead) missing(waits map[time.Duration]int) {
+	a := Account{Boxes: 1, Reads: 1000}
+	for wait, reads := range waits {
+		for range reads {
+			a.waited(wait)
+		}
+	}
+	l.Pool(a)
+}
+
+func TestAsWasteGrowsLongShotsStopAndLikelyGuessesGoOn(t *testing.T) {
+	l := newLead(math.MaxInt)
+	longShot := l.gainOf(1, leastStrength, 40*time.Millisecond)
+	likely := l.gainOf(2, 1, 40*time.Millisecond)
+	if longShot < l.price {
+		t.Errorf("with nothing wasted, a long shot gains %g and the price is %g", longShot, l.price)
+	}
+	l.account.Needed = 1000e6
+	l.account.Wasted = 700e6
+	l.settle()
+	if longShot > l.price || likely < l.price {
+		t.Errorf("at a price of %g, a long shot gains %g and a likely guess %g", l.price, longShot, likely)
 	}
 }
 
-func TestPastTheBudgetOnlyARuleThatIsWithinItsPartGoesOn(t *testing.T) {
-	const surestGain = 1 / leastMissChance / object.PieceBytes
-	a := Account{Boxes: 1, Needed: 1000e6, Allowed: 250e6}
-	a.Rules[ForScent] = Balance{Wasted: 300e6, Read: 300e6}
-	a.Rules[ForNextRange] = Balance{Wasted: 100e6, Read: 600e6}
-	prices := a.prices(leastPrice)
-	if prices[ForScent] < surestGain || prices[ForNextRange] > 2*leastPrice {
-		t.Errorf("scent pays %g for each byte, and next ranges %g", prices[ForScent], prices[ForNextRange])
+func TestNothingIsGuessedOnceAsMuchIsWastedAsReadsHaveNeeded(t *testing.T) {
+	l := newLead(math.MaxInt)
+	l.account.Needed = 1000e6
+	l.account.Wasted = 1100e6
+	l.settle()
+	if surest := l.gainOf(1, 2, 100*time.Millisecond); surest > l.price {
+		t.Errorf("the surest guess gains %g, and the price is %g", surest, l.price)
 	}
 }
 
@@ -35,34 +59,35 @@ func TestWhatWasSpentWhileADiskHadRoomIsNoDebtOnceItIsFull(t *testing.T) {
 	for v := 1; v <= room; v++ {
 		l.read(piece(v, 0), true)
 	}
-	l.account.Rules[ForScent] = Balance{Wasted: l.account.Needed / 2, Read: l.account.Needed}
+	l.account.Wasted = l.account.Needed / 4
+	l.settle()
+	before := l.price / leastPrice
 	l.read(piece(room+1, 0), true)
 	l.settle()
-	if l.rent == 0 || l.prices[ForScent] > 2*fullDiskPrice {
-		t.Errorf("with a rent of %g, scent pays %g for each byte", l.rent, l.prices[ForScent])
+	if after := l.price / fullDiskPrice; l.rent == 0 || after > before {
+		t.Errorf("with a rent of %g, the price is %g times its least, and was %g times", l.rent, after, before)
 	}
 }
 
 func TestLessIsTriedWhereSoManyReadsMissThatNoGuessWouldMoveTheP99(t *testing.T) {
-	price := func(misses float32) float64 {
-		a := Account{Boxes: 1, Needed: 1000e6, Allowed: 1000e6, Reads: 1000}
-		a.Longer[0] = misses
-		a.Rules[ForListing].Wasted = 60e6
-		return a.prices(leastPrice)[ForListing]
+	gain := func(misses int) float64 {
+		l := newLead(math.MaxInt)
+		l.missing(map[time.Duration]int{50 * time.Millisecond: misses})
+		return l.gainOf(1, 0.2, 40*time.Millisecond)
 	}
-	if few, many := price(20), price(400); many < 10*few {
-		t.Errorf("the price is %g where 2%% of reads miss, and %g where 40%% do", few, many)
+	if few, many := gain(20), gain(250); few < 10*many {
+		t.Errorf("a guess gains %g where 2%% of reads miss, and %g where a quarter do", few, many)
 	}
 }
 
-func TestWhereMostReadsMissOnlyARuleThatIsReadGoesOnGuessing(t *testing.T) {
-	a := Account{Boxes: 1, Needed: 10e6, Allowed: 12e6, Reads: 1000}
-	a.Longer[0] = 600
-	a.Rules[ForListing] = Balance{Wasted: 0.5e6}
-	a.Rules[ForOrder] = Balance{Wasted: 0.5e6, Read: 1e6}
-	prices := a.prices(leastPrice)
-	if prices[ForListing] < dearestListing || prices[ForOrder] > 2*leastPrice {
-		t.Errorf("a rule that is never read has a price of %g, and one that is %g", prices[ForListing], prices[ForOrder])
+func TestWhereMostReadsMissOnlyLikelyGuessesAndTheFarthestGoOn(t *testing.T) {
+	l := newLead(math.MaxInt)
+	l.missing(map[time.Duration]int{25 * time.Millisecond: 600, 60 * time.Millisecond: 15})
+	near := l.gainOf(1, 0.2, 20*time.Millisecond)
+	far := l.gainOf(2, 0.2, 60*time.Millisecond)
+	likely := l.gainOf(3, 1, 20*time.Millisecond)
+	if near > l.price || far < l.price || likely < l.price {
+		t.Errorf("at a price of %g, a near guess gains %g, a far one %g, and a likely near one %g", l.price, near, far, likely)
 	}
 }
 
@@ -71,7 +96,7 @@ func TestATinyPrefetchIsChargedForTheBlockThatItWrites(t *testing.T) {
 	f := factsOf(piece(1, 0))
 	f.Bytes = 500
 	l.Ordered(f, object.Only(0), 0)
-	if got := l.account.Wasted(); got != object.BlockBytes {
+	if got := l.account.Wasted; got != object.BlockBytes {
 		t.Errorf("500 bytes were charged as %.0f", got)
 	}
 }

@@ -56,5 +56,5 @@ func (t *Table) ExpectAfter(rec object.Record, span object.Span, facts func(piec
 // restPays is the prefetch rule for the rest of a range whose start is expected. It saves a late finish only if all of it is fetched.
 func (t *Table) restPays(start *entry, bytes int64) bool {
 	chance, _ := t.hints.outlook(t, start)
-	return chance >= leastRestChance && chance*lateFinishCost >= t.prices[ForNextRange]*(1-chance)*float64(bytes)
+	return chance >= leastRestChance && chance*lateFinishCost >= t.price*(1-chance)*float64(bytes)
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // savedFormat changes whenever what is saved does. A box that finds another simply learns again.
-const savedFormat = 8
+const savedFormat = 9
 
 // Saved is what a table has learned, in a form that outlasts a restart.
 type Saved struct {
@@ -30,16 +30,17 @@ type savedHead struct {
 type savedEntry struct {
 	Version object.Version
 	// Idle is how long it had been idle. The time for which the box was down doesn't count, since no clock can vouch for it.
-	Idle                        time.Duration
-	Reads, Starts, News         float32
-	Born, Read, Told, Published tick
-	Lasted                      uint32
-	Bytes                       int32
-	Index, Folder               uint16
-	LeadKey                     object.LeadKey
-	FloorMs                     uint8
-	Opening                     object.ChunkSet
-	Lead, Superseded, Tiled     bool
+	Idle                                 time.Duration
+	Reads, Starts, News                  float32
+	Born, Read, Told, Published          tick
+	Lasted                               uint32
+	Bytes                                int32
+	Index                                uint16
+	Kin                                  Kin
+	LeadKey                              object.LeadKey
+	FloorMs                              uint8
+	Opening                              object.ChunkSet
+	Lead, FloorInSite, Superseded, Tiled bool
 }
 
 // Save copies the table.
@@ -56,25 +57,26 @@ func (t *Table) Save(now time.Duration) *Saved {
 	}, make([]savedEntry, len(t.entries))}
 	for i, e := range t.entries {
 		s.entries[i] = savedEntry{
-			Version:    e.version,
-			Idle:       now - e.active,
-			Reads:      e.reads,
-			Starts:     e.starts,
-			News:       e.news,
-			Born:       e.born,
-			Read:       e.read,
-			Told:       e.told,
-			Published:  e.published,
-			Lasted:     e.lasted,
-			Bytes:      e.bytes,
-			Index:      e.index,
-			Folder:     e.folder,
-			LeadKey:    e.leadKey,
-			FloorMs:    e.floorMs,
-			Opening:    e.opening,
-			Lead:       e.lead,
-			Superseded: e.superseded,
-			Tiled:      e.tiled,
+			Version:     e.version,
+			Idle:        now - e.active,
+			Reads:       e.reads,
+			Starts:      e.starts,
+			News:        e.news,
+			Born:        e.born,
+			Read:        e.read,
+			Told:        e.told,
+			Published:   e.published,
+			Lasted:      e.lasted,
+			Bytes:       e.bytes,
+			Index:       e.index,
+			Kin:         e.kin,
+			LeadKey:     e.leadKey,
+			FloorMs:     e.floorMs,
+			Opening:     e.opening,
+			Lead:        e.lead,
+			FloorInSite: e.floorInSite,
+			Superseded:  e.superseded,
+			Tiled:       e.tiled,
 		}
 	}
 	return s
@@ -111,9 +113,10 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	t.hints = head.Hints
 	for i, s := range entries {
 		e := entry{version: s.Version, active: now - s.Idle, reads: s.Reads, starts: s.Starts, news: s.News, born: s.Born, read: s.Read, told: s.Told,
-			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, folder: s.Folder, leadKey: s.LeadKey, floorMs: s.FloorMs,
-			opening: s.Opening, lead: s.Lead, superseded: s.Superseded, tiled: s.Tiled}
+			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, kin: s.Kin, leadKey: s.LeadKey, floorMs: s.FloorMs,
+			opening: s.Opening, lead: s.Lead, floorInSite: s.FloorInSite, superseded: s.Superseded, tiled: s.Tiled}
 		t.entries = append(t.entries, e)
+		t.families.count(&e, 1)
 		t.places[e.piece().Key()] = int32(i)
 	}
 	t.settle()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 )
 
 const (
@@ -15,7 +14,7 @@ const (
 	// forgetAmong is how many are drawn to find one to forget.
 	forgetAmong = 8
 	// Review looks at reviewedPerRead entries for each read, but at no more than maxReviewed at once for their sake.
-	reviewedPerRead = 4
+	reviewedPerRead = 32
 	maxReviewed     = 4096
 	// Counts go back memoryPerEntry reads for each piece that is known, and at least leastMemory. That is most of a day.
 	memoryPerEntry = 8
@@ -27,23 +26,26 @@ type Facts struct {
 	Piece   object.Piece
 	Bytes   int32
 	LeadKey object.LeadKey
-	Folder  uint16 // a hash: names that share a folder tend to share an audience
+	// Kin tend to share an audience.
+	Kin Kin
 	// Floor is the round trip to the nearest floor copy.
 	Floor time.Duration
 	// Lead is whether this box is the one that brings the piece into its site. It is not if the site has a floor copy.
 	Lead bool
+	// FloorInSite is whether it has.
+	FloorInSite bool
 }
 
-// FactsOf fills in what a record says.
-func FactsOf(rec object.Record, piece int, floor time.Duration, lead bool) Facts {
-	folder := uint16(roster.Score(rec.Name.Folder(), 0))
+// FactsOf fills in what a record says. isFirstInSite is whether this box would lead the piece, if its site had no floor copy.
+func FactsOf(rec object.Record, piece int, floor time.Duration, floorInSite, isFirstInSite bool) Facts {
 	return Facts{
-		Piece:   object.Piece{Version: rec.Version, Index: piece},
-		Bytes:   int32(rec.PieceSpan(piece).Length),
-		LeadKey: rec.Name.LeadKey(piece),
-		Folder:  folder,
-		Floor:   floor,
-		Lead:    lead,
+		Piece:       object.Piece{Version: rec.Version, Index: piece},
+		Bytes:       int32(rec.PieceSpan(piece).Length),
+		LeadKey:     rec.Name.LeadKey(piece),
+		Kin:         KinOf(rec.Name),
+		Floor:       floor,
+		Lead:        isFirstInSite && !floorInSite,
+		FloorInSite: floorInSite,
 	}
 }
 
@@ -79,7 +81,7 @@ type entry struct {
 	slot          int32 // in Table.copies, if it is held
 	bytes         int32
 	index         uint16
-	folder        uint16
+	kin           Kin
 	leadKey       object.LeadKey
 	floorMs       uint8
 	reporter      uint8 // the site that reported last
@@ -91,8 +93,8 @@ type entry struct {
 	// The chunks that are held, that reads begin with, and that were prefetched and have not been read.
 	held, opening, unread object.ChunkSet
 	// taken has the chunks that have ever been read here. owed has those that are charged to the account, held or not.
-	taken, owed              object.ChunkSet
-	lead, superseded, queued bool
+	taken, owed                           object.ChunkSet
+	lead, floorInSite, superseded, queued bool
 	// awaited is set from when a reader waits for it until it arrives.
 	awaited bool
 	// tiled is set if it is read in short ranges, so that a reader may begin anywhere in it.
@@ -130,12 +132,13 @@ type Table struct {
 	// rent is about the worth of the copies that a full disk has lately turned out.
 	rent     Worth
 	forecast forecast
+	families families
 	hints    hints
 	sampler  sampler
-	// account is this box's, and pooled its neighbourhood's. Together they give the prices, and the wait that is slow.
+	// account is this box's, and pooled its neighbourhood's. Together they give the price, and what waits cost.
 	account, pooled Account
-	prices          Prices
-	slow            time.Duration
+	price           float64
+	tail            tail
 	candidates      candidates
 }
 
@@ -173,12 +176,14 @@ func (t *Table) enter(f Facts, now time.Duration) *entry {
 		if f.Piece.Index == 0 {
 			e.opening = object.ChunksIn(int64(f.Bytes))
 		}
+		e.kin = f.Kin
+		t.families.count(e, 1)
 	}
 	e.leadKey = f.LeadKey
 	e.bytes = f.Bytes
-	e.folder = f.Folder
 	e.floorMs = uint8(min(f.Floor.Milliseconds(), 255))
 	e.lead = f.Lead
+	e.floorInSite = f.FloorInSite
 	return e
 }
 
@@ -204,6 +209,7 @@ func (t *Table) Forget(p object.Piece) {
 		return
 	}
 	t.Hold(p, 0)
+	t.families.count(&t.entries[place], -1)
 	last := t.entries[len(t.entries)-1]
 	t.entries[place] = last
 	t.places[last.piece().Key()] = place
@@ -230,7 +236,8 @@ type Reading struct {
 
 // News is what other boxes should hear of a reading.
 type News struct {
-	// IsRead is for other sites. They hear of an object's first read, the second, the fourth and so on.
+	// IsRead is for other sites. They hear of an object's first read, the second, the fourth and so on,
+	// from its lead, or from any box of a site that has a floor copy and so no lead.
 	IsRead bool
 	// Redeemed is for the piece's lead, which has charged for chunks that this box took ahead.
 	Redeemed object.ChunkSet
@@ -260,10 +267,10 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news New
 	if ahead := r.Ahead &^ e.held; ahead != 0 && e.lead {
 		t.charge(e, ahead, ForNextRange)
 	}
-	if s := &t.hints.Siblings[e.folder%siblingFolders]; s.Folder == e.folder {
+	if s := &t.hints.Siblings[e.kin[inFolder]%siblingFolders]; s.Folder == e.kin[inFolder] {
 		s.Unread = 0
 	}
-	e.reads++
+	t.credit(e, 1, 0)
 	e.read = t.clock
 	e.active = now
 	t.clock++
@@ -278,8 +285,19 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news New
 		t.consider(e)
 	}
 	n := uint32(e.reads)
-	news.IsRead = r.Piece.Index == 0 && e.lead && !r.ByNeighbour && n&(n-1) == 0
+	news.IsRead = r.Piece.Index == 0 && (e.lead || e.floorInSite) && !r.ByNeighbour && n&(n-1) == 0
 	return news
+}
+
+// credit adds to an entry's reads and reports, and keeps its families' counts right.
+func (t *Table) credit(e *entry, reads, news float32) {
+	changesFamilies := (e.reads > 0) != (e.reads+reads > 0) || (e.news > 0) != (e.news+news > 0)
+	if changesFamilies {
+		t.families.count(e, -1)
+		defer t.families.count(e, 1)
+	}
+	e.reads += reads
+	e.news += news
 }
 
 // train shows the forecast an entry that is about to be read, unless it is nil, and some that are not.
@@ -311,20 +329,19 @@ func (t *Table) memory() float64 { return max(leastMemory, memoryPerEntry*float6
 // age halves an entry's counts, and the time that they cover, once that is more than the memory.
 func (t *Table) age(e *entry) {
 	if life := t.clock - e.born; float64(life) > t.memory() {
-		e.reads = e.reads / 2
+		t.credit(e, -e.reads/2, -e.news/2)
 		e.starts = e.starts / 2
-		e.news = e.news / 2
 		e.born += life / 2
 	}
 }
 
 // List enters the start of an object that is in the catalogue, so that it may be prefetched.
-func (t *Table) List(f Facts, now time.Duration) { t.enter(f, now) }
+func (t *Table) List(f Facts, now time.Duration) { t.consider(t.enter(f, now)) }
 
 // Heard counts another site's report that it is reading a piece. site is any small number that stands for it.
 func (t *Table) Heard(p object.Piece, site uint8) {
 	if e := t.find(p); e != nil {
-		e.news++
+		t.credit(e, 0, 1)
 		e.told = t.clock
 		e.reporter = site
 		t.consider(e)
@@ -352,9 +369,8 @@ func (t *Table) Reinstate(p object.Piece) {
 func (t *Table) Inherit(old object.Piece, f Facts, now time.Duration) {
 	past := *t.find(old)
 	e := t.enter(f, now)
-	e.reads += past.reads
+	t.credit(e, past.reads, past.news)
 	e.starts += past.starts
-	e.news += past.news
 	e.born = past.born
 	e.read = past.read
 	e.told = past.told

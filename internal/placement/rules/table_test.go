@@ -32,7 +32,7 @@ func piece(version, index int) object.Piece {
 }
 
 func factsOf(p object.Piece) Facts {
-	return Facts{Piece: p, Bytes: object.PieceBytes, Folder: uint16(p.Version / 100_000), Floor: 40 * time.Millisecond, Lead: true}
+	return Facts{Piece: p, Bytes: object.PieceBytes, Kin: Kin{inFolder: uint16(p.Version / 100_000)}, Floor: 40 * time.Millisecond, Lead: true}
 }
 
 func (l *lead) offer(p object.Piece) {
@@ -187,20 +187,20 @@ func (l *lead) scan(objects, every int) float64 {
 	return float64(wasted*every) / float64(objects)
 }
 
-func TestARuleThatIsSeldomReadWastesLittleMoreThanItsTrial(t *testing.T) {
-	if wasted := newLead(1<<20).scan(20_000, 10); wasted <= 0 || wasted > 0.195 {
+func TestNextToNothingIsWastedOnACatalogueOfWhichEveryReadMisses(t *testing.T) {
+	if wasted := newLead(1<<20).scan(20_000, 10); wasted > 0.02 {
 		t.Errorf("%.2f pieces were wasted for each read", wasted)
 	}
 }
 
 func TestANeighbourWhoClaimsHugeNeedsCannotMakePrefetchingFree(t *testing.T) {
 	l := newLead(1)
-	l.Pool(Account{Boxes: 1, Needed: 1e15, Allowed: 1e15, Rules: [reasons]Balance{ForScent: {Read: 1e15}}})
+	l.Pool(Account{Boxes: 1, Needed: 1e15})
 	l.account.Needed = 100e6
-	l.account.Rules[ForScent].Wasted = 10 * 100e6
+	l.account.Wasted = 10 * 100e6
 	l.settle()
-	if l.prices[ForScent] < 100*leastPrice {
-		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.prices[ForScent]/leastPrice)
+	if l.price < 100*leastPrice {
+		t.Errorf("having wasted ten times what it needed, a box pays %.1f times the least price", l.price/leastPrice)
 	}
 }
 

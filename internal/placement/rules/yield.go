@@ -88,7 +88,7 @@ func (t *Table) charge(e *entry, chunks object.ChunkSet, reason Reason) Prefetch
 		e.owed |= chunks
 		bytes := chunks.Bytes(int64(e.bytes))
 		t.Yields[e.reason].Ahead += bytes
-		t.account.Rules[e.reason].Wasted += float32(inBlocks(bytes))
+		t.account.Wasted += float32(inBlocks(bytes))
 		t.settle()
 	}
 	return Prefetch{Piece: e.piece(), Chunks: chunks}
@@ -116,7 +116,6 @@ func (t *Table) Redeemed(p object.Piece, chunks object.ChunkSet) {
 func (t *Table) repay(e *entry, chunks object.ChunkSet) {
 	bytes := t.writeOff(e, chunks)
 	t.Yields[e.reason].Read += bytes
-	t.account.Rules[e.reason].Read += float32(inBlocks(bytes))
 	t.need(bytes)
 }
 
@@ -124,8 +123,7 @@ func (t *Table) repay(e *entry, chunks object.ChunkSet) {
 func (t *Table) writeOff(e *entry, chunks object.ChunkSet) (bytes int64) {
 	bytes = (chunks & e.owed).Bytes(int64(e.bytes))
 	e.owed &^= chunks
-	balance := &t.account.Rules[e.reason]
-	balance.Wasted = max(0, balance.Wasted-float32(inBlocks(bytes)))
+	t.account.Wasted = max(0, t.account.Wasted-float32(inBlocks(bytes)))
 	return bytes
 }
 

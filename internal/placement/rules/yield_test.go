@@ -12,7 +12,7 @@ func TestWhatASiteMateTakesAheadIsChargedAtTheLeadUntilTheMateReadsIt(t *testing
 	l := newLead(math.MaxInt)
 	l.Read(Reading{Piece: p, Chunks: whole, Ahead: whole}, func() Facts { return factsOf(p) }, 0)
 	l.offer(p)
-	if a := l.Account(); a.Wasted() != object.PieceBytes || a.Needed != 0 {
+	if a := l.Account(); a.Wasted != object.PieceBytes || a.Needed != 0 {
 		t.Errorf("a guess left the account at %+v", a)
 	}
 	l.Hold(p, 0) // the mate's copy outlasts the lead's
@@ -41,7 +41,7 @@ func TestAnOrdersBytesAreWasteUnlessTheyAreReadWhileTheyAreHere(t *testing.T) {
 	l.Hold(piece(2, 0), 0)
 	l.read(piece(2, 0), true)
 	want := Yield{Ahead: 3 * object.PieceBytes, Read: object.PieceBytes}
-	if l.Yields[ForOrder] != want || l.account.Wasted() != 2*object.PieceBytes {
+	if l.Yields[ForOrder] != want || l.account.Wasted != 2*object.PieceBytes {
 		t.Errorf("orders yielded %+v, and the account is %+v", l.Yields[ForOrder], l.Account())
 	}
 }

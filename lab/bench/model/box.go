@@ -25,6 +25,8 @@ type box struct {
 	// It asks for lessons again once it has counted lessonAt reads.
 	lessonAt int64
 	taughtAt time.Duration
+	// spent is the messages of its guesses, less those that time and its reads have paid for.
+	spent int
 	// justRead has the names that steps has yet to see.
 	justRead []object.Name
 	// uptake is the record of its standing orders.
@@ -57,20 +59,19 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 
 func (b *box) facts(rec object.Record, piece int) placement.Facts {
 	floor := b.floorFor(b.site, rec).site
-	return placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor != b.site && b.lead(b.site, rec, piece) == b)
+	return placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor == b.site, b.lead(b.site, rec, piece) == b)
 }
 
 // read gets chunks for a client or a site-mate, who waits for waitBytes if the reading has a start.
 func (b *box) read(rec object.Record, r placement.Reading, waitBytes int64) (wait time.Duration, remote bool) {
 	b.awake = true
-	floor := b.floorFor(b.site, rec)
 	f := b.facts(rec, r.Piece.Index)
-	if floor == b {
-		return 0, false
-	}
 	news := b.table.Read(r, func() placement.Facts { return f }, b.now)
 	if news.IsRead && !b.NoNews {
 		b.gossip(func(to *site) { b.lead(to, rec, 0).heard(rec, b.site) })
+	}
+	if b.floorFor(b.site, rec) == b {
+		return 0, false
 	}
 	if news.Redeemed != 0 {
 		b.after(gossipDelay, func() { b.lead(b.site, rec, f.Piece.Index).table.Redeemed(f.Piece, news.Redeemed) })
@@ -243,6 +244,9 @@ func (b *box) prefetch(p placement.Prefetch, u urgency) {
 	f := b.facts(rec, p.Piece.Index)
 	bytes := p.Chunks.Bytes(int64(f.Bytes))
 	b.tally.prefetches++
+	if f.Lead {
+		b.spent += messagesFor(bytes) + min(1, int(bytes/object.ChunkBytes))
+	}
 	asked := b.now + b.site.inbound.queue(u, b.now) - bulkInTheWay
 	trip, remote := b.fetch(rec, f, placement.Reading{Piece: p.Piece, Chunks: p.Chunks, Ahead: p.Chunks}, bytes, u)
 	b.keep(f, p.Chunks, trip, remote)
@@ -258,6 +262,7 @@ func (b *box) tick() {
 		b.drop(p)
 		b.table.Forget(p)
 	}
+	b.spent = max(0, b.spent-messagesPerTick)
 	b.fill()
 	if b.table.Reads() > b.lessonAt && b.now >= b.taughtAt+lessonGap && !b.NoLessons {
 		b.table.Learn(b.anyNeighbour().table.Lessons())
@@ -280,7 +285,7 @@ func (b *box) anyNeighbour() *box {
 
 // fill prefetches the best candidates, while the uplink has idle time before the next tick.
 func (b *box) fill() {
-	for !b.NoFill && b.site.inbound.queue(idle, b.now) < tick/time.Duration(len(b.site.members)) {
+	for !b.NoFill && b.spent < savedMessages && b.site.inbound.queue(idle, b.now) < tick/time.Duration(len(b.site.members)) {
 		p, ok := b.table.NextPrefetch()
 		if !ok {
 			return

@@ -40,6 +40,10 @@ const (
 	gossipSites = 24
 	// lessonGap is the least time between a box's askings for lessons.
 	lessonGap = 5 * time.Second
+	// A box's budget for background work leaves so many messages for guesses.
+	savedMessages   = 600
+	messagesPerTick = 8
+	messagesPerRead = 4
 	// ledgerDelay is how long a box takes to hear of a publish.
 	ledgerDelay = 50 * time.Millisecond
 )
@@ -278,6 +282,7 @@ func (n *network) read(client int64, at *box, rec object.Record, span object.Spa
 		cause = Hit
 	}
 	n.tally.read(at.site, rec, span, outcome{wait: wait, finish: finish, cause: cause}, n.now)
+	at.spent = max(0, at.spent-messagesPerRead)
 	at.buyCredit(rec)
 	if span.Offset == 0 {
 		at.readName(rec.Name)

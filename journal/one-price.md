@@ -1,0 +1,80 @@
+# One price for every guess
+
+**Problem.** On [two unseen workloads](unseen-workloads.md#a-weekday-and-a-weekend) the p99 was 0.53 to 0.65 of nginx's on 1.4 to 1.6 times its bytes, and up to half worse than 0.3.0's.
+[One budget](one-budget.md) had an account, a wall and a trial for each of nine rules, and the trial had just been made to fade, with a constant that was chosen on CI's growth check.
+
+## Which reads were the slowest
+
+In a real run of `homeward.py`, four of the nine sites are 17 to 32 ms from the rest. They make 24% of the reads, and made 350 of the 439 that waited over 20 ms, where 343 are a hundredth.
+**The p99 stood on a cliff:** 17 ms at p98.5, and 25 at p99. Nearly all were a site's first read of something small.
+
+- Any miss of over 6 ms was worth the same guess. So the five near sites took about half of the bytes that came ahead, to cure waits that were far below the p99.
+- The far sites have few readers, and so earned few messages. The model had no such limit, and showed 11 ms where real boxes had 19 to 25.
+  With the limit, a candidate that had shown 10 showed 13. 0.3.0 had no limit, and guessed half as much again. That it won for that reason was not shown apart.
+- A site with a floor copy has no lead for it, and so never reported its reads. Among nine sites that hid over a third of the evidence.
+
+## What an oracle would reach
+
+The model was given each preloaded object's true rate in each site, as the mean of 16 other draws of the same demand. Here and below, a cell is the mean wait from p98.5 to p99.5 in ms / bytes over an ideal cache's,
+whose tail is 34 and 39. Each is one seed, on which the constants were chosen, and two runs differ by about 3%.
+
+| | `homeward` | `festival` | read of what came ahead |
+| --- | --- | --- | --- |
+| no forecasts at all | 30.8 / 0.72 | 32.8 / 0.67 | 50% |
+| as it was | 13.0 / 1.52 | 21.1 / 1.40 | 24%, 21% |
+| the oracle, at two prices | 9.9 / 1.28; 20.5 / 0.93 | 14.5 / 1.20; 25.1 / 0.84 | 33 to 37%; 50 to 52% |
+
+**So even the oracle reads half of its guesses only at a p99 of 0.6 of the cache's or worse.** The two aims exclude each other on these workloads, and the p99 was put first.
+
+## The changes, one after another
+
+The *score* is the geometric mean, over six workloads, of (tail + 4) / (the cache's + 2) times bytes to the power 1.25. That is the slope at which a price trades one for the other, so a score moves little with the price.
+
+| change | score | kept |
+| --- | --: | --- |
+| at first, with 3% of reads taken as slow | 0.552 | |
+| sites with a floor copy report their reads | 0.551; but taking it out later cost 2% | yes |
+| the forecast counts how much of a name's folder was read, here and elsewhere | 0.534 | yes |
+| and of its parent folder, and of names that differ only in numbers | 0.531; 2% later | yes |
+| a weight for each parent, shape and last number | 0.535 | no |
+| a name is considered when it is listed, and 32 entries for each read in place of 4 | 0.510 | yes |
+| a new box looks as far ahead as an old one | 0.496, by itself | yes |
+| a wait costs the steps that few reads pass | 0.477, by itself | yes |
+| with the limit on messages: one price, and 2 messages for each read; 4; 8 | 0.476; 0.467; 0.465, where the old rules had 0.528 | 4 |
+
+**The cost of a wait.** Take the logarithm of the waits near p99 as the thing to lower. Saving one read then gains, in each step of waiting that it no longer passes, an amount that falls with the share of reads which do.
+That one sum leaves near sites alone, guesses little where most reads miss, and guesses more as a site warms up.
+
+| | as it was | now |
+| --- | --- | --- |
+| `homeward` | 13.0 / 1.52 | 10.2 / 1.34 |
+| `festival` | 21.1 / 1.40 | 20.1 / 1.22 |
+| `evening` | 4.5 / 1.10 | 5.8 / 1.01 |
+| `fair` | 18.9 / 1.47 | 18.1 / 1.40 |
+| `rush` | 9.7 / 1.30 | 8.5 / 1.17 |
+| `transit` | 17.5 / 1.45 | 17.3 / 1.48 |
+| `longtail` | 45.9 / 1.24 | 44.5 / 1.14 |
+| `town` | 24.3 / 1.21 | 24.6 / 1.21 |
+| `target` of 120 boxes | 40.8 / 1.06 | 40.2 / 1.10 |
+| `match-night` | 5.2 / 1.08 | 5.3 / 1.08 |
+| `weekday`, warm | 8.6 / 1.27 | 8.5 / 1.28 |
+| `patchwork`, warm | 18.7 / 1.10 | 19.3 / 1.09 |
+| `rides` | 4.0 / 1.14 | 4.0 / 1.15 |
+| `longtail`, warm | 30.8 / 1.47 | 32.7 / 1.18 |
+
+`evening` loses because its near misses, of about 5 ms, are no longer guessed at. Beginning the steps one lower won half of that back, for 3 to 5% more bytes on five workloads. The warm `longtail` trades along the curve.
+
+## What failed
+
+- **Only raising the line of what is slow,** to 2% of reads. It moved along the same curve as a higher price did.
+- **A constant price.** It spends evenly through a run, and a guess that will be made is best made early. At equal bytes it was a tenth or two worse than a price that starts low and climbs.
+- **Counting waits over 1,024 reads a box.** A warming network then looked hopeless for most of a minute, which only a softer cost could make up for, and that wasted 37% on `target` for 3% of its tail.
+- **Doing without the fading trial.** The cost of a wait was meant to replace it, and CI's growth check failed at 1.78. Half of its reads miss, but its objects are tiny, so even a small gain paid for them.
+  250 boxes guessed much of their catalogue, and their p99 fell from 39 to 27 ms. 1,000 sent 30 messages a second in place of 23, for 2 ms. So the opening allowance is a loan that fades where over a fifth of reads miss.
+  That is the old rule in one place, and its constant was again chosen with that check in mind.
+- **The same cost for what a disk keeps.** Where most reads missed, a full disk stopped preferring starts, and so could never get better. A disk now goes by a fixed cost.
+- **A pressure for each rule, beside the one price:** 6% worse. Listing's bytes are read late, so it looked worst when it was doing most.
+- **Floor copies of small objects on the copyset that best covers the map,** out of 4 or 12, with no regard for even disks: 6% of the tail at best, on up to 6% more bytes, and half worse on `transit`. [That was found before](cheaper-misses.md).
+
+Guessing nothing while cut off or short of CPU stays in the box's budget. Those are not prices: the bytes can't be had then.
+A full disk still fetches up to 29 of 95 small objects that nobody reads, in one run of fifty, so that test keeps its looser bound. Asking for three chances in ten did not cure that, and cost up to 8% of the tail.
