@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"harborline.example/tidewater/internal/cli/foreign"
 )
@@ -20,9 +21,9 @@ const foreignAdvice = "A box obeys no other server's settings or code, so anyone
 func checkForeignRules(folder *os.Root, listed listing, harmless []string) error {
 	const mostNamed = 10
 	var doubts []string
-	for _, key := range slices.Sorted(maps.Keys(listed.entries)) {
+	for _, key := range mayGuard(slices.Collect(maps.Keys(listed.entries))) {
 		covers := func(given string) bool { return strings.HasPrefix(key+"/", path.Clean(given)+"/") }
-		if len(doubts) == mostNamed || !foreign.MayGuard(key) || slices.ContainsFunc(harmless, covers) {
+		if len(doubts) == mostNamed || slices.ContainsFunc(harmless, covers) {
 			continue
 		}
 		err := foreign.Check(key, func() (string, error) {
@@ -36,4 +37,18 @@ func checkForeignRules(folder *os.Root, listed listing, harmless []string) error
 		return nil
 	}
 	return fmt.Errorf("%s\n%s", strings.Join(doubts, "\n"), foreignAdvice)
+}
+
+// mayGuard picks, in order, the keys that may be another server's. That takes some microseconds for each, and there may be a million.
+func mayGuard(keys []string) []string {
+	picked := make([][]string, readersAtOnce)
+	var pickers sync.WaitGroup
+	for i := range picked {
+		pickers.Go(func() {
+			share := keys[i*len(keys)/len(picked) : (i+1)*len(keys)/len(picked)]
+			picked[i] = slices.DeleteFunc(share, func(key string) bool { return !foreign.MayGuard(key) })
+		})
+	}
+	pickers.Wait()
+	return slices.Sorted(slices.Values(slices.Concat(picked...)))
 }

@@ -20,7 +20,7 @@ const (
 	// settleWait is how long one request waits for the last release to be settled.
 	settleWait = 10 * time.Second
 	// pagesAtOnce is how many censuses one release has under way.
-	pagesAtOnce = 8
+	pagesAtOnce = 5
 )
 
 // An inspection is what a box finds in the manifest that an upload would make.

@@ -76,8 +76,8 @@ func (c *newestCache) clear() {
 	}
 }
 
-// versionSlots is about 3 MB of records.
-const versionSlots = 8192
+// versionSlots is about 7 MB of records. It has room for the pages that a release checks at once, each of which is looked up six times.
+const versionSlots = 16384
 
 // A versionCache holds the decoded records of versions that other boxes ask for, or tell of. It is used as a newestCache is.
 type versionCache [versionSlots]atomic.Pointer[object.Record]
