@@ -27,7 +27,7 @@ announcement's contents, and so a moment's mistake was for good.
 
 ## What was chosen
 
-[The design](../docs/design/custody.md#the-ledger-names-the-holders) says how it works. A board is now a function of what has been said and of
+[The design](../docs/design/copysets.md) says how it works. A board is now a function of what has been said and of
 the ledger: the highest of each box's announcements, in one order, of those that the roster and the tick allow. Nothing is remembered of an
 exchange. Boxes whose digests differ push to each other until they don't. The rivals were reasoned about, and not built.
 

@@ -38,3 +38,17 @@ same code took under 2 s, so the survey can have been only a small part of it.
 
 A name that is cached, as most are, costs what it did. The box rebuilds only by stopping and being started again. Doing
 it in place would need every reader of the catalogue to cope with its going empty.
+
+## The details, as built in 0.4.0
+
+Checksums keep rot from changing a row, hiding one, or bringing an old one back. A file is damaged if one fails, or if it gives errors for 5 s while its disk works.
+
+| a box meets | and then |
+| --- | --- |
+| a disk that fails as a whole, at a start | stops, and changes nothing |
+| the same while it runs | refuses readers and tries again. After 30 s it stops, and changes nothing |
+| a damaged page, while it runs | fetches that page from another box, and goes on. If none gives it, the box stops, and its next start reads every page |
+| damage at a start | moves its catalogue and log to `ledger/aside-*`, starts empty, and fetches the pages that no longer match. A folder that can't be listed is first renamed to `*.damaged-*` |
+
+Entries that follow damage or a gap in the log are set aside too, as `*.cut-*` beside it. No box removes either kind: you may, once it has caught up.
+If no box has a ledger to give, the box mends its own from whatever is sound, and `tidewater recover` looks there too.

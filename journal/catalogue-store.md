@@ -68,3 +68,8 @@ The plan was to delete them. With lending switched off, a site that had missed 2
 | 5 Mbit/s | **51 s** | 4 s |
 
 No store can send what changed in 10 s over a link that is too thin for it. So visibility needs an answer for one name, and that is a loan.
+
+## The details, as built in 0.4.0
+
+The leader puts in the log the hash of the manifest that most voters have saved. A box that has another fetches the pages that differ. Until then it acknowledges no write, deletes no file,
+denies no name, and marks its answers stale. In a network that began before format 4, a box also holds writes and deletions until its first comparison.

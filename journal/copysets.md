@@ -43,3 +43,17 @@ Other runs shared the cores with the last two, and the code had other changes to
   Sent directly, word of a silence had the leader of 1,000 simulated boxes make 53 handshakes a second in a cut.
 - A version that follows demand keeps a row of its own in the table of copysets until it is released.
 - The first 15 s of a grace are on a co-holder's word, so that short outages cost the leader nothing. A thief can take that much off the grace of a box that no trusted box can reach.
+
+## The details, as built in 0.4.0
+
+Boxes that share a copyset probe each other. A [steward](../docs/design/voters.md#stewards) checks each report of a silence, so an ordinary box's word makes nobody silent. The first steward then changes holders, by a pure function (`rules.Layout`).
+
+| what happened | what is done |
+| --- | --- |
+| A box is silent for 30 s, or 20 s if one copy is left. | A **stand-in** takes its place until it returns, and keeps its copies until it has been back for 20 s. |
+| Over 16 boxes fall silent together. | For three minutes, copysets that are still in two sites get stand-ins at 50 MB and 25 sets a second, for the whole network. |
+| A box is revoked or drained, or can't take its copies. | It is replaced for good. A drain that would not fit on the running boxes is refused. |
+| A holder lacks most of a copyset that is short, and for 15 s gets under 1.5 MB/s from sources in three sites. | Its link is thin, so it gives the copyset up. |
+| A new holder says for too long that it is still fetching. | It is replaced. It has 30 s and 16 kB/s for what it must fetch, or a minute. |
+
+Room goes first to the copysets with the fewest holders left, and up to a tenth of each disk is left for those with one.

@@ -115,3 +115,10 @@ before and after.
 - On the large side of a cut each box learns of each silent site for itself, at the cost of one late answer. In the simulation, where half
   the reads are cold, that doubles the p99 for the first minute.
 - None of the rivals in the first table was built.
+
+## The details, as built in 0.4.0
+
+A cut may hide thousands of boxes, so two failures in a site stand for that site, and six of eight random sites for all of them.
+Silent sites are probed in turn, at most two a second. One that comes back dials its peers.
+
+That only says what is worth trying. A read with no other source still asks each box that has a copy, and only that shows a copy to be [out of reach](../docs/GUARANTEES.md#4-visible).

@@ -95,3 +95,9 @@ boxes, so that gap was what remained: after six boxes became ten, where 39% is e
 of 180, and the join test failed. Publishes leave a ratio of 0.87, so there was room to narrow it. At 0.85 the fullest
 in 600 runs was 48%. A network that doubles moves 46 to 60% of its floor, where it moved 44 to 56%, and a steady one
 still next to nothing.
+
+## The details, as built in 0.4.0
+
+Every disk first sets aside the same room for demand copies: a fifth of the mean disk, or seven eighths of its own if that is less. Each box's share of the
+floor is in proportion to what remains. A publish prefers boxes that are under their share, and then its own site. As boxes join and leave, a steward moves copies from
+the fullest disks to emptier ones.

@@ -106,3 +106,14 @@ No rider on a kept connection failed in any run. Those who still can are inside 
 
 The ports were sized to the machine, but Go's runtime knew of no limit without `GOMEMLIMIT`. On a machine of 300 MB, the attack of HTTP/2 bodies that stop
 took a box to 356 and 362 MB in 2 runs of 10. With a soft limit of 80%, and no other change, the most in 16 runs was 248. Its cost in CPU was not measured.
+
+## The details, as built in 0.4.0
+
+| a client that | gets |
+| --- | --- |
+| opens over 250 streams | `REFUSED_STREAM` |
+| floods control frames, past 10,000 at once or 1,000 a second | `ENHANCE_YOUR_CALM` |
+| keeps its windows shut | its streams reset after a minute |
+| chose a cipher that RFC 9113 prohibits | `INADEQUATE_SECURITY` |
+
+An idle rider is charged 16 KiB over HTTP/2 and 80 over HTTP/3, and a slow download about 190. The kernel's buffers are not counted.

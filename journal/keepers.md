@@ -66,3 +66,12 @@ These were reasoned about, and not built.
   a witness for dropping the kept copy made from it. And a floor copy could leave between a kept copy's last check and its removal. `letgo_test.go` has both on the real code.
   A box that was not named also took the names for its witnesses. It now always makes a kept copy.
 - Only a publish waited for the first kept copy, so a deploy or an S3 completion that was repeated could be acknowledged with none. All now go through `first.go`.
+
+## The details, as built in 0.4.0
+
+A kept copy is deleted [as a floor copy is](../docs/design/custody.md#letting-go-step-back-count-then-delete). For a surplus, trusted holders in two sites must vouch.
+To make room, or for a drain, three holders in two sites must, and another trusted holder unless the version may go unkept. Otherwise it stays, and a drain is refused.
+
+A read asks the trusted holders only when the holders lack the bytes, or are late. A trusted holder then **challenges** the holders to hash a random chunk, as it also does for one version
+in every 10 s. It takes the place of a holder that fails twice, and records that in the ledger. Repair then avoids that box, and `status` names it.
+If no holder shows a copy, it rebuilds the floor: after 5 s, or 90 s if some are silent and the ledger has not recorded that, or has no leader.

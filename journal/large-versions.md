@@ -61,3 +61,12 @@ Six `put`s of 300 MB at once took their box to 209 MB. Small publishes beside th
 4. Only the first part inherits the demand for the version before.
 5. In a cut, S3's ranges and `HEAD` get no older version in the place of a large one, and no large one in the place of a newer.
 6. A box that lacks the records of more than a version's last 64 parts can't serve those by an excerpt.
+
+## The details, as built in 0.4.0
+
+A version of over 256 MiB has no file. Its record lists **parts** of up to 16 MiB, each a staged version with its own floor, so repair, backups and placement see only parts.
+[The box](../internal/custody/large) cuts the body as it comes, and one entry commits the list. A body of unknown length keeps its first 256 MiB as one part.
+
+- A `PUT` tries a part again for 30 s. A box has memory for four such parts, and any others get one try.
+- A refused or broken upload's parts are erased at once, and a dead box's after 40 s, or 80 minutes if multipart. After an election they go to [`lost+found`](../docs/guides/lost-and-found.md) instead.
+- A read that suspects a cut makes sure of its next 32 parts. A loss beyond those breaks it off.

@@ -111,3 +111,9 @@ and 917 bytes a second between sites.
 The first draft had each voter sign with its own key, with a cache of certificates on every box, and a way to fetch
 them. Trusted boxes already share the authority's key, so a head carries 64 bytes of signature and nothing else, and all
 of that went. A box polls at most every 25 ms, which caps it at 40 checks a second under any load.
+
+## The details, as built in 0.4.0
+
+If nobody above a site answers, it asks each trusted box once, and so gets all that was published on its side of a cut.
+
+Under load a parent gathers entries for up to 550 ms. It sends at once what is awaited or [ordered](../docs/design/orders.md) below it.

@@ -113,3 +113,8 @@ Later, with every part wired in and over shaped links (`tidewater dev --sites 30
 take publishes after 5 s. Each had all 149 connections warm, and idled at 0.39% of a core; the median RSS was 29 MB and
 the largest 57 MB. One box was stopped with SIGSTOP for 20 s, and 0.3 s after it resumed it reported 149 warm and none
 suspect.
+
+## The details, as built in 0.4.0
+
+A miss costs one round trip on a warm connection, and three on a cold one. So a box keeps 144 warm (`--warm-peers`): its site-mates,
+a box in each of the 16 nearest sites, the far sites for which it is its site's **gateway**, and then the nearest others.

@@ -19,7 +19,7 @@ second is true only of moves, which can wait.
 
 ## What was chosen
 
-[The design](../docs/design/custody.md#the-ledger-names-the-holders) says how it works. The rivals below were reasoned
+[The design](../docs/design/copysets.md) says how it works. The rivals below were reasoned
 about, and not built.
 
 | question | chosen | and not |

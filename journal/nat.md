@@ -62,3 +62,19 @@ Real meshes on simulated links, with every second site behind NAT and 32 warm pe
   (`TestAHiddenBoxIsReachedInAQuestionsTimeJustAsSeveralOfItsNATRelaysAreCutOff`). So the rule and its memory are gone, and a hidden box gets [the 2.5 s that any far box does](bugs/k22-lost-packets-give-an-old-version.md).
 - The same weekday on four shared cores was slow when routed, and with half behind NAT it collapsed, and did not recover: the lab's links ran 0.4 s late.
   On ten cores the boxes took at most 2% more CPU with NAT, and the lab 15%.
+
+## The details, as built in 0.4.0
+
+Without `--advertise`, a box uses the address from which it reaches a trusted box.
+It leaves the one that was given to `init` once the host has lost that.
+
+A box looks every 2 s, and lists a change in the roster. DNS and `/-/boxes` follow, unless `--public-ip` or `--public-url` overrules them.
+A port that is bound to one address, as by `--peer-listen 10.0.0.2:7400`, can't follow.
+
+### When something fails
+
+- A splice whose NAT relay falls silent is made again through another, within 2 s. A box that loses both of its own needs no ledger to find spares.
+- A NAT relay that drops or delays what it carries is shunned for five minutes.
+- Two hidden sites can't reach each other if a cut leaves them no box that can be dialled.
+
+A NAT relay takes at most 2,048 hidden boxes and 4,096 splices. Spliced bytes cross the NAT relay's uplink twice.

@@ -46,3 +46,8 @@ A larger publish onto a full disk waits for the rest.
 - A killed box found its unsynced copies in the page cache, and took them for saved. A start now syncs the pack.
 - The simulation of thousands of boxes shared whole files by their contents, and would have kept every state of every pack. It now shares blocks.
 - Reading 0.3.0's files in place would have kept the old store alive. A start moves the newest of them in, for 5 s, and removes the rest.
+
+## The details, as built in 0.4.0
+
+Demand copies share one file, [`demand/pack`](../internal/read/cache/pack), which is synced within about a second of a change. A dissolved copy's blocks are reused, or zeroed after about 10 s. It takes 2.4% more than its chunks' 4 KiB blocks. Deleting it costs only those copies.
+An answer whose version has a predecessor ends only once its copy is synced, unless that takes over 500 ms.

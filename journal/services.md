@@ -199,3 +199,16 @@ site of ordinary boxes.
 `lab/workloads/services` makes 600 calls along four sites, through a kill, a pause and a cut, each checked byte for
 byte: none failed, and no promise was broken. The median was 1.7 ms. The slowest were made at the paused box, and waited
 the client's one second before trying the next.
+
+## The details, as built in 0.4.0
+
+| rule | when |
+| --- | --- |
+| start | It is called, and runs nowhere within reach. |
+| ahead | Its callers may turn up in a nearby site, and being ready there is worth its rent. A busy service is ready on up to 16 boxes. |
+| clone | A copy at a calling site would be worth twice its rent, or calls wait over 50 ms for a worker. |
+| migrate | Its callers wouldn't pay for a second copy, but another site would save them 40% of their delay. |
+| rest | It has been idle for about ten minutes, or less with a short `--idle-after`. Its worker stops, and its machine code stays. |
+| dissolve | It has been idle for most of `--idle-after`, or the box needs its place. |
+
+A host may be further on in the ledger than the client's box. So for a private bucket, that box catches up with all that the call read before it judges the client's right.

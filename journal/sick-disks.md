@@ -43,3 +43,9 @@ On Go's own scheduler the simulation also passed the budget: a file whose size c
 nothing. It is now charged its version's size, once its record is found.
 
 Not covered: a rotten key or certificate in the credentials still stops the box, which must then join again.
+
+## The details, as built in 0.4.0
+
+### A full disk
+
+A voter that meets an error of its disk stops voting, and sits again from memory as soon as it can rewrite its seat's file. If its file system has `fallocate`, it sets room aside for some hundreds of erasures, or some hours of ticks.

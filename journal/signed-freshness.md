@@ -73,3 +73,11 @@ The soak with ordinary boxes, which go by proofs, passed once over real TCP with
     lab/faults/check -seed 7301 -run TestSoakWithOrdinary -storms 2 -packets stock -loss-pct 0.5 -jitter 5ms
 
 The thief can't yet be started on packet links, since it expects its box to have a proxy. So no theft has been run under loss.
+
+## The details, as built in 0.4.0
+
+Once a second the leader has a majority confirm that it still leads, and that *beat* travels down the tree. A box is *fresh* for 7 s
+from it, and otherwise marks its answers stale. It counts from when it sent its poll, so a delay can only make the beat look older. A box that starts or was paused forgets the beat, and its reads wait up to 700 ms for a new one.
+
+An ordinary box may be stolen, so its word counts for only 2 s beyond what a trusted box has signed, in answer to a random challenge.
+No two clocks are compared.

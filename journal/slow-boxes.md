@@ -101,3 +101,8 @@ A straggler is probed with as many bytes as it was late with, since a thin link 
 
 The fetch machine still remembers who has ignored it, and silence is still timed by the queues that answers meet. The first catches a box that answers probes and withholds chunks.
 The second decides what is out of reach, where a mistake gives an old version.
+
+## The details, as built in 0.4.0
+
+An answer far later than the site's usual starts a [trial](../internal/transport/liveness/trial.go): that site-mate is probed repeatedly, beside three others as controls.
+So one pause costs no role, a box that is itself slow blames nobody, and one quick thief discredits nobody. A verdict lasts from 5 s to 5 minutes, and no box condemns over half of its site.

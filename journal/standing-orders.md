@@ -78,3 +78,15 @@ All but the last four are reasoned, and not measured.
 
 Two ways of mending failed `TestATreeMendsWhenItsInnerBoxesFail` now and then. Leaving a parent before finding another
 left boxes with none. Shunning only the parent sent a box back to the relay that had starved that parent.
+
+## The details, as built in 0.4.0
+
+An order is for a *series*: the rewrites of one name, or the new names of one folder, at one publishing box. Versions of over 4 MiB, and a release's
+files, are not ordered. An order is placed where reads have paid for it, and its next version has a 30% chance of being read.
+
+Orders form a tree from the publisher, which enters each site once. A box takes as many children as its link feeds well, so thin sites end as leaves.
+
+Each chunk is checked at every hop against the publisher's signed intent. It then waits in memory, where no read can find it, for up to 5 s, until its
+record commits. So a box may be sent the bytes of a publish that is then refused, but never serves them.
+
+A box leaves a parent that withholds bytes.

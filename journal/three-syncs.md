@@ -122,3 +122,8 @@ And 100,000 names take 19 MB as pages, against 3 MB of log, so after a heal ever
 The intake still charges a small upload 256 KB. One box took 1,274 a second on 1.5 of its two cores, and grew by about that much for each open upload, so the charge was left.
 
 `TestSoakAtFiveHundredPublishesASecond` broke no promise on two seeds, with 12,747 and 21,461 of its publishes acknowledged. It offers 500 a second, but skips its turns while every running box has 400 waiting, so under faults about 300 a second were sent.
+
+## The details, as built in 0.4.0
+
+From format 6, floor and kept copies of up to 128 KiB share the syncs of a second log, `small-copies/`. Their plain files are synced about 2 s later, or before a removal, and the log is then emptied.
+A start puts back the files that a power cut took.

@@ -62,3 +62,18 @@ any trusted box renews one with no leader. So a box that proves a member's key i
 ## Size
 
 Outside tests, these changes added about 1,360 lines of Go and removed 510. The largest parts are the seat's own format with its reader for the former one, and the getting back of a certificate.
+
+## The details, as built in 0.4.0
+
+| what happens | what follows |
+| --- | --- |
+| The leader is told to stop, or its disk alone is slow, or commits take over 2 s for 30 s. | It hands over to a voter that would be quicker. |
+| Among 16 sites or more, a voter takes many uploads. | It gives its seat to a steward that takes far fewer. |
+| The leader dies, pauses or is cut off. | Another is elected, usually in 0.5 to 2.5 s, or up to three times that in an overload. Writes wait up to 12 s for that. |
+| A voter is silent for 8 s, or its disk hangs. | A spare takes its seat. With no spare the voters shrink, down to three. |
+| One of five is silent, and the change would let one site's loss stop the ledger. | It keeps its seat for 2 minutes. |
+| Most voters are gone. | Writes get 503 within about 4 s. See [recovery](../docs/guides/recovery.md). |
+
+Meanwhile a recovered ledger serves reads. A new one answers 503, but its `/readyz` says 200, unless the first box's credentials are a copy of what `init` wrote. An earlier backup of the first box can sign nothing that counts once the three sit.
+
+A network that 0.1.0 left with one or two voters goes on as it did, with the alert `TidewaterTooFewVoters`.

@@ -93,3 +93,12 @@ Seeds with `-chains` often did not repeat, because they reached the memory limit
 | never collecting (chosen, as the simplest) | 1 of 200 | 5.0 GB |
 
 I did not find the cause of the last one. Without `-chains`, 100 of 100 repeated.
+
+## The details, as built in 0.4.0
+
+A box records how far its ledger has got in `progress`, among its credentials, on another disk. If it starts with less, its disk is old or
+was lost. It then answers 503, and doesn't vote, until it has caught up that far. An entry is shown only once both disks have synced it.
+A note in `/dev/shm` shows a disk that was put back together with its credentials. After a reboot, the birth time of `progress` shows a copy of it, on Linux, and that box waits for a leader.
+
+Voters that are all put back agree with each other, but other boxes hold signed heads of what was committed since. A voter that starts with no leader asks six of them, and a log that lacks such a head gets no vote.
+If a leader has already gone on without it, the leader commits [an alarm](../docs/guides/recovery.md#two-ledgers).

@@ -62,3 +62,12 @@ after about 60,000 names have changed, or when every trusted box above has resta
 
 **An upgrade.** The box now reads its loans' names and versions, which overrule its catalogue as any excerpt does, and serves every other name. A lent name is refused until an excerpt comes, since a loan has only a digest of its terms.
 If a loan is missing or damaged it refuses everything, as `3984dbec` did.
+
+## The details, as built in 0.4.0
+
+A box that has heard of a later position holds its reads. After half a second it asks up the tree for an *excerpt*: a trusted box's
+signed copy of all that the request looks up, at one position. The request is then resolved by that alone. An excerpt that has news is first synced among the credentials, in up to 50 MB, and no URL is then answered from before it. Services and origins use an excerpt only if its settings are the box's own, and no read uses one across a recovery.
+If readers want too many names for that, one answer lists hashes of all that have changed, and vouches for the rest.
+
+A box whose disk is slow to sync is late in the same way, and once a sync has taken 20 s it serves only by excerpts.
+If a read of the catalogue hangs for 5 s, it closes its riders' connections, so that they go elsewhere. With no room for entries, it still frees the files of erased versions.

@@ -103,3 +103,13 @@ The same network on seven busy cores, once each, with every PUT sent at once:
 [The model](../internal/api/writes/model_test.go) has three writes and two boxes, and drives the real `Queue` through 365,000 states, with no excuse. It fails without any one of
 nine rules. A look is one step in it, and it has no failed commits, deploys or claims.
 `internal/ledger/fence_test.go` has those, and `internal/httpd/server/writes_linux_test.go` has real sockets.
+
+## The details, as built in 0.4.0
+
+Any trusted box forwards a write to the leader. Each has an ID, so a retry takes effect once at most. It is acknowledged once [three boxes have synced it](../docs/GUARANTEES.md#1-saved), so that a recovery can find it. As many of them as make a majority of the voters must be trusted, and all three where [the network has enough](../docs/GUARANTEES.md#what-all-of-them-assume). With no such three in 3 s, it has taken effect and gets 503. Only enrolments and boxes' announcements are exempt.
+
+A write that was given up may still be on its way. So its box cancels it before it proposes anything else, and the leader takes a box's writes from one process at a time.
+It also carries a *fence*: a position from while its client was still there. It has no effect if its name has anything newer.
+
+A publish also has a *ticket*, which names the last of the leader's 10 s *ticks* in which it can commit. Once a holder's catalogue has
+passed that tick, it knows whether its bytes became a version, with no help from a clock.

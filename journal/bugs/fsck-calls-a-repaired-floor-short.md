@@ -5,7 +5,7 @@
 **Showed.** After a box was lost and its copies were made again, `fsck` at the other holders counted some versions as below their floor, for 10 s and at times 45 s. Each had three good files.
 
 **Cause.** The check used the count by which a holder repairs. That leaves out a stand-in that another ordinary holder chose, until this one has had its turn and
-[seconded](../../docs/design/custody.md#the-ledger-names-the-holders) it. The count is right, since the other holder may be a thief. The word for it was wrong.
+[seconded](../../docs/design/copysets.md) it. The count is right, since the other holder may be a thief. The word for it was wrong.
 
 **Fix.** Where the count is short, the check also asks the boxes that it leaves out. If the floor is whole with them, the version is *unconfirmed*, which has its own column, message and field.
 `fsck` still fails until the holder has confirmed it, so a thief and its accomplice can't make it pass.

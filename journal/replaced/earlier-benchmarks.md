@@ -24,7 +24,7 @@ results on rush.
 
 Up to 64 GB of memory was written and freed first, since a fresh virtual machine may be slow to touch a page for the
 first time. The lab's client sends `Prefer: wait=27` to every system
-([why](../../docs/reference/lab.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
+([why](../../lab/bench/README.md#what-a-client-does)). Without it, more of Tidewater's reads would fail during a cut.
 [comparing.md](../../docs/reference/comparing.md) says how the peers are set up, and how to make three alternating runs of
 everything, which takes two hours and was not done.
 
@@ -245,7 +245,7 @@ light work beside them. The build is `5f219b5`, except that storm's last two rou
 which has the closing check's fixes.
 
 [comparing.md](../../docs/reference/comparing.md) says how the peers are set up. The lab's client sends `Prefer: wait=27`
-to every system ([why](../../docs/reference/lab.md#what-a-client-does)). Without it, some of Tidewater's reads would fail
+to every system ([why](../../lab/bench/README.md#what-a-client-does)). Without it, some of Tidewater's reads would fail
 during a cut.
 
 ### The p99 wait

@@ -1,6 +1,6 @@
 // Package links stands in for the network between boxes that share a machine. It relays
 // their TCP connections, and gives them the delays, caps, queues and cuts of a Topology.
-// It needs no privileges. docs/reference/links.md says what it models and what it leaves out.
+// It needs no privileges. lab/bench/README.md says what it models and what it leaves out.
 //
 // A Fabric is the handle. The relaying is done by child processes, the shards, each an
 // event loop that carries the outgoing connections of a few boxes. All that they share is
