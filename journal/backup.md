@@ -53,3 +53,5 @@ so using it meant writing a signer, retries, paging and XML. The SDK's configura
 
 Two surprises. `aws.AnonymousCredentials`, set for one call, did not make it anonymous, so the test for a public bucket passed nothing until the credentials were nil.
 And the only credentials that an operator has kept may be of a box that was revoked since, which no history lets recover. Hence `init --from`.
+
+On three cores, 20,000 versions of 10 KB took 14 s to back up and 113 s to restore (`go test ./lab/e2e/backup -v -run GivenSize -versions 20000 -bytes 10000`, one run).
