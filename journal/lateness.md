@@ -76,3 +76,7 @@ It may take twice the bytes that reads needed from other sites. On `rush` (seed 
 | with the budget, twice | 553, 562 | 817, 802 | 0.9%, 0.7% |
 
 The p99 was 16 ms, against 50 and 30. The lab's own links ran 13 and 4 ms late in those two runs, so they can't say what the cost is. But it is near the 1% at which a p99 jumps.
+
+## The details, as built in 0.4.0
+
+One budget (`transport/budget`) pays for prefetches, gossip, searches, trials and redials. It grows with useful work, and shrinks while the box is late. Repair has a share of its own. Reads, publishes and the ledger pay nothing.

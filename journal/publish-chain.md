@@ -56,3 +56,10 @@ Still slow:
 - An upload of more than 1 MB waits the full two seconds for a silent holder. If it was under way, the stand-in is then
   filled through the publisher, which costs its uplink another copy. A stand-in could take from a sealed holder instead.
 - When the silent box is the ledger's leader, the commit waits for an election, 1.25 to 2.5 s.
+
+## The details, as built in 0.4.0
+
+The box that takes [a publish](../docs/ARCHITECTURE.md#a-publish) needs no room of its own. An upload of 2 MB or more crosses its uplink once, along a chain.
+A holder that dies, fills up or [is slow](../docs/design/slow-boxes.md) is replaced on the way, within a budget, so some of a burst that meets a large cut may get 503.
+
+Uploads that the link has no time for wait for up to 20 s, or 55 s in a line of twelve or fewer, and otherwise get 503 before a byte is sent on.

@@ -53,3 +53,8 @@ The likely cause is that each of a call's four hops must then wake an idle core.
 
 A second set of runs there gave 257 to 295 µs, where a plain hit took 126 to 142. [Polling the pipes for 150 µs before sleeping](poll-workers-pipes.patch) was built, and not kept:
 it gave 244 to 323 µs for 60% more CPU, which reads need. It did raise 16 callers' rate from about 5,100 to 7,200 a second.
+
+## The details, as built in 0.4.0
+
+These run only on trusted boxes, since an ordinary one may be stolen. A call that writes is an optimistic [transaction](../internal/service/transact). It runs against the box's own catalogue, notes what it reads, and joins its bucket's queue.
+The head of the queue goes to the ledger as one entry, which takes effect only if all that those calls read or wrote is as it was. So one round trip to the leader serves many calls, even on one name.

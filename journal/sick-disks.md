@@ -49,3 +49,13 @@ Not covered: a rotten key or certificate in the credentials still stops the box,
 ### A full disk
 
 A voter that meets an error of its disk stops voting, and sits again from memory as soon as it can rewrite its seat's file. If its file system has `fallocate`, it sets room aside for some hundreds of erasures, or some hours of ticks.
+
+| what is wrong | what the box does |
+| --- | --- |
+| A floor file is missing or unreadable. | The copy is made again. If the file later hashes right, it counts again. |
+| Every copy of a version is corrupt, or has a bad sector. | Holders make a good one from each other's good chunks, and the trusted holders'. |
+| A read hangs for 5 s, or a write for 20 s. | Readers are served from other boxes. It accounts for no copy, and so is replaced like a silent box. |
+| The file system has less room than `--disk-mb`. | The budget shrinks, to leave room for the ledger. If half of the voters have none, writes are refused, but versions can still be erased. |
+| The ledger can't be written. | It answers reads with 503, and still vouches for its copies. It can start on a full disk, but not a read-only one. |
+| The data directory is unmounted. | It takes no copy, and writes nothing to the bare mount point. |
+| A folder is damaged at a start. | It is renamed to `NAME.damaged-…`. The copies that can still be listed move to a new one, and the rest are made again. A wrong permission stops the start instead. [The ledger's files](../docs/design/catalogue.md#damage) have rules of their own. |

@@ -102,3 +102,8 @@ A note in `/dev/shm` shows a disk that was put back together with its credential
 
 Voters that are all put back agree with each other, but other boxes hold signed heads of what was committed since. A voter that starts with no leader asks six of them, and a log that lacks such a head gets no vote.
 If a leader has already gone on without it, the leader commits [an alarm](../docs/guides/recovery.md#two-ledgers).
+
+Each box carries the date on by the kernel's uptime, and uses its own clock only while that agrees to within 30 s. A signature that may have expired gets 503.
+
+At each tick, every box works out from its own catalogue [what has fallen due](expiry-by-tick.md), so expiry needs no entry for each version.
+Nothing falls due during a fork's alarm, an unconfirmed recovery or an unfinished upgrade.

@@ -56,3 +56,7 @@ So a flood of 412s pushes out no takedown. A horizon is the highest version that
 Evictions are not listed, since a full cache makes one at each fetch.
 
 The price is that a failed upload which nobody reported is now held twice. Keeping the second copy of what a rule erased was judged to be worth that.
+
+## The details, as built in 0.4.0
+
+[The trash](trash.md) has half of the spare room, and its oldest files go first. It makes way for a recorded version's copy. An upload may yet fail, so one that needs that room gets 507. If the room shrinks, as when the file system fills, the trash gives way after an hour.
