@@ -73,3 +73,7 @@ No store can send what changed in 10 s over a link that is too thin for it. So v
 
 The leader puts in the log the hash of the manifest that most voters have saved. A box that has another fetches the pages that differ. Until then it acknowledges no write, deletes no file,
 denies no name, and marks its answers stale. In a network that began before format 4, a box also holds writes and deletions until its first comparison.
+
+Every box keeps the whole catalogue, in a store of its own (`internal/ledger/tables`).
+The ledger's entries alone decide its layout, so boxes that have applied the same entries have the same *pages*, and the store is its own snapshot.
+A checkpoint's *manifest* lists the pages' hashes, and a trusted box signs it. Readers wait for no change.

@@ -57,3 +57,5 @@ Boxes that share a copyset probe each other. A [steward](../docs/design/voters.m
 | A new holder says for too long that it is still fetching. | It is replaced. It has 30 s and 16 kB/s for what it must fetch, or a minute. |
 
 Room goes first to the copysets with the fewest holders left, and up to a tenth of each disk is left for those with one.
+
+- Disks of data format 3 or earlier have no copysets until a leader has been elected. Until then a box mends its own copies, but none stands in.

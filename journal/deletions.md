@@ -101,3 +101,7 @@ No command removes a snapshot or a version's bytes from a store.
 - Trash files go for a copy that fits no other way before it is stored. Its source has just sent all of it, but may fail the second time.
 
 An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchTrash`, or the proofs in `ledger.Outcomes` and `MayLetGo`.
+
+## The details, as built in 0.4.0
+
+- The ledger lists publishers' latest 65,536 erasures, for a holder that missed the entry. A version that is older than that list is not copied again if no trusted holder saw its end. [Some deletions](deletions.md#what-rests-on-less-than-proof) can have no proof.

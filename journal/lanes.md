@@ -89,3 +89,8 @@ relays, a plan is kept for a time in proportion to the network's size, and neigh
 strangers to each other, and passed.
 
 The price of all this is code: the mesh grew from 2,700 lines to 3,500.
+
+## The details, as built in 0.4.0
+
+One TCP connection starts slowly, and everything on it waits for each lost packet. So on Linux, when the round trip is 4 ms or more and there is no proxy, a box asks for BBR, which a stock kernel refuses
+until it has [these settings](../deploy/90-tidewater.conf). It also opens more connections, called *lanes*, while someone is kept waiting: up to 256 in all.

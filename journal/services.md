@@ -212,3 +212,7 @@ the client's one second before trying the next.
 | dissolve | It has been idle for most of `--idle-after`, or the box needs its place. |
 
 A host may be further on in the ledger than the client's box. So for a private bucket, that box catches up with all that the call read before it judges the client's right.
+
+Each copy of [a service](../docs/guides/services.md) counts its calls by the site that they came in at, and decides for itself. Its **worth** is calls a second
+times the delay that it saves them. Its **rent** is a price for its compile time and memory. The rules are
+`internal/service/hosting`.
