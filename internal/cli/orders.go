@@ -32,7 +32,7 @@ func retain(in *invocation) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "retain [BUCKET]",
 		Short:   "Set how long a bucket keeps old versions, or list the rules",
-		Long:    "Set how long a bucket keeps old versions, or list the rules. Without a rule, every version is kept.\nA name's newest version is always kept, unless the name is deleted: then --versions holds for a day more, and --days as usual.\nReleasing one version, even the newest, gives up no other.\nTrusted boxes hold what a rule erases for 30 days, if they have room: see docs/guides/operations.md.",
+		Long:    "Set how long a bucket keeps old versions, or list the rules. Without a rule, every version is kept.\nA name's newest version is always kept, unless the name is deleted: then --versions holds for a day more, and --days as usual.\nErasing one version, even the newest, gives up no other.\nTrusted boxes hold what a rule erases for 30 days, if they have room: see docs/guides/operations.md.",
 		Example: "  tidewater retain menus --versions 5\n  tidewater retain clips --days 30\n  tidewater retain clips --off",
 		Args:    arguments(0, 1),
 	}
@@ -137,7 +137,7 @@ func showLost(w io.Writer, results []admin.CheckResult) {
 	for _, v := range slices.SortedFunc(maps.Keys(onlyCompressed), inOrder) {
 		note := ""
 		if onlyCompressed[v] {
-			note = " (only a compressed form: get the version, and publish it again, before you release it)"
+			note = " (only a compressed form: get the version, and publish it again, before you erase it)"
 		}
 		fmt.Fprintf(w, "lost: %s, version %d%s\n", v.Name, v.Version, note)
 	}
