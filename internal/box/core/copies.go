@@ -149,6 +149,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Pull: func(ctx context.Context, rec object.Record, to io.Writer) error {
 			return c.Delivery.Pull(ctx, rec, cfg.Ledger.FloorHolders(rec), true, to)
 		},
+		BelowFloor: c.Census.BelowFloorOfMany,
 	})
 	c.Repairer = repair.New(repair.Config{
 		Census: c.Census,

@@ -37,6 +37,8 @@ type Config struct {
 	Check func(context.Context, api.Upload) error
 	// Pull writes a file's verified bytes.
 	Pull func(context.Context, object.Record, io.Writer) error
+	// BelowFloor returns those of some files for which three boxes in two sites don't vouch.
+	BelowFloor func(context.Context, []object.Version) map[object.Version]bool
 }
 
 // sizes are object's limits, except in tests.
@@ -164,7 +166,7 @@ func (s *staging) finish(ctx context.Context, u api.Upload, from *source, soFar 
 	from.hashes = []io.Writer{soFar.MD5, root}
 	rest, err := s.saveAll(ctx, 0, from, s.buffers)
 	if err == nil {
-		err = s.join(&u, append(saved, rest...), root.Root())
+		err = s.join(ctx, &u, append(saved, rest...), root.Root())
 	}
 	if err != nil {
 		return object.Record{}, err

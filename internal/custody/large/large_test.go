@@ -37,6 +37,7 @@ func scenario(t *testing.T, play func(*network, *Publisher)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &network{t: t, touched: map[object.StagingID]time.Time{}}
 		p := newSized(Config{Files: n, Ledger: n, Check: func(context.Context, api.Upload) error { return nil }}, testSizes)
+		p.cfg.BelowFloor = func(context.Context, []object.Version) map[object.Version]bool { return nil }
 		play(n, p)
 		synctest.Wait()
 		if len(n.touched) > 0 || len(p.buffers.taken) > 0 {

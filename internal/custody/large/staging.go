@@ -114,10 +114,10 @@ func (s *staging) Join(ctx context.Context, u *api.Upload, parts []object.Part) 
 		}
 		files = append(files, file)
 	}
-	return s.join(u, parts, object.RootOfParts(files))
+	return s.join(ctx, u, parts, object.RootOfParts(files))
 }
 
-func (s *staging) join(u *api.Upload, parts []object.Part, root object.Hash) error {
+func (s *staging) join(ctx context.Context, u *api.Upload, parts []object.Part, root object.Hash) error {
 	u.Body = nil
 	u.Size = 0
 	for _, part := range parts {
@@ -125,6 +125,10 @@ func (s *staging) join(u *api.Upload, parts []object.Part, root object.Hash) err
 	}
 	if u.Size > s.sizes.version || len(parts) > object.MaxParts {
 		return s.errTooLarge()
+	}
+	parts, err := s.onFloor(ctx, parts)
+	if err != nil {
+		return err
 	}
 	u.Joined = &api.Joined{Manifest: object.ManifestOf(parts), Root: root}
 	if !u.Staged { // a deploy's file joins that deploy's staging, and this one ends at Abandon

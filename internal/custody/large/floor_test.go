@@ -1,0 +1,54 @@
+package large
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"testing"
+
+	"harborline.example/tidewater/internal/object"
+)
+
+// A withParts is a network whose files can be looked up, as parts of films/match.
+type withParts struct{ *network }
+
+func (n withParts) Lookup(v object.Version) (object.Record, bool) {
+	name := object.Name("films/match").Part(object.PartPlace{})
+	return object.Record{Name: name, Version: v, Size: testSizes.part}, true
+}
+
+func TestAPartThatHasLostACopyIsSavedAgainBeforeTheCommit(t *testing.T) {
+	const lastShort = 3
+	for _, pullErr := range []error{nil, errors.New("no copy is left")} {
+		scenario(t, func(n *network, p *Publisher) {
+			p.cfg.Ledger = withParts{n}
+			p.cfg.BelowFloor = func(_ context.Context, versions []object.Version) map[object.Version]bool {
+				short := map[object.Version]bool{}
+				for _, v := range versions {
+					short[v] = v <= lastShort
+				}
+				return short
+			}
+			p.cfg.Pull = func(_ context.Context, file object.Record, to io.Writer) error {
+				n.mu.Lock()
+				data := n.files[file.Version-1]
+				n.mu.Unlock()
+				_, err := to.Write(data)
+				return errors.Join(err, pullErr)
+			}
+			data := noise(testSizes.version)
+			rec, err := put(p, testSizes.version, bytes.NewReader(data))
+			if pullErr != nil {
+				n.expectRefusal(err, object.NotNow)
+				return
+			}
+			n.expect(rec, err, data)
+			for v := range rec.Files(object.Plain) {
+				if v <= lastShort {
+					t.Errorf("it has part %d, which is below its floor", v)
+				}
+			}
+		})
+	}
+}
