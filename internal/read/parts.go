@@ -72,6 +72,30 @@ func (p *partRecords) hasHeardOf(later laterParts) bool {
 	return true
 }
 
+// An anchor is the latest of the parts that a read has yet to look up in the catalogue. Voters that
+// are put back from images give numbers again, so in a read of hours a number may come to be another
+// file's. While this part keeps its number, so do all before it. The zero anchor always holds.
+type anchor struct {
+	version object.Version
+	upload  object.UploadID
+}
+
+func (p *partRecords) anchorOf(later laterParts) (a anchor) {
+	for version := range later.manifest.Cut(later.span) {
+		if p.excerpt == nil || p.excerpt.StagedAt(version) == nil {
+			a.version = max(a.version, version)
+		}
+	}
+	part, _ := p.catalog.Lookup(a.version)
+	a.upload = part.Upload
+	return a
+}
+
+func (a anchor) holdsIn(c Catalog) bool {
+	part, _ := c.Lookup(a.version)
+	return part.Upload == a.upload
+}
+
 func (s *seeker) partRecords() *partRecords {
 	return &partRecords{catalog: s.Catalog, excerpt: s.excerpt}
 }
@@ -144,6 +168,7 @@ func (r *Reader) findAll(ctx context.Context, wants []locate.Want) error {
 // beginParts is begin for a span that goes on past the part in which it starts.
 func (s *seeker) beginParts(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
 	body := &partsBody{reader: s.Reader, ctx: ctx, patience: q.Patience, known: s.partRecords(), later: c.later}
+	body.anchor = body.known.anchorOf(c.later)
 	body.mustSave = a.Record.Previous != 0
 	if c.needs.Span.Length < object.StartBytes { // so that a seek across two parts takes one round trip
 		if err := body.askForNext(); err != nil {
@@ -182,6 +207,7 @@ type partsBody struct {
 	ctx      context.Context
 	patience time.Duration
 	known    *partRecords
+	anchor   anchor
 	// mustSave is set if there is a version to go back to. See endOnceSaved.
 	mustSave      bool
 	current, next openPart
@@ -194,7 +220,7 @@ func (b *partsBody) askForNext() error {
 		return nil
 	}
 	want, ok := b.later.take(b.known)
-	if !ok {
+	if !ok || !b.anchor.holdsIn(b.known.catalog) {
 		return errErased
 	}
 	b.next = openPart{Body: b.reader.Fetcher.Follow(b.ctx, want, b.patience), want: want, leftBytes: want.Span.Length}
