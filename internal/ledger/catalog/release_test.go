@@ -19,13 +19,16 @@ type site struct {
 	*Catalog
 	t       *testing.T
 	changes []Change
+	// entries are all that order has applied.
+	entries []chain.Entry
 }
 
 func (s *site) order(c Command) Result {
 	c.ID = NewRequestID()
 	c.Until = s.Summary().Tick
 	s.changes = nil
-	s.Apply([]chain.Entry{{Position: s.Position() + 1, Command: wire.Encode(c)}}, func(c Change) { s.changes = append(s.changes, c) })
+	s.entries = append(s.entries, chain.Entry{Position: s.Position() + 1, Command: wire.Encode(c)})
+	s.Apply(s.entries[len(s.entries)-1:], func(c Change) { s.changes = append(s.changes, c) })
 	result, _ := s.Result(c.Until, c.Request())
 	return result
 }
