@@ -184,3 +184,30 @@ func TestAnExcerptHasALargeVersionsLatestParts(t *testing.T) {
 		t.Errorf("it has %d staged versions", len(x.Staged))
 	}
 }
+
+func TestAnOriginsLargeAnswerPushesOutNothingUnlessItIsCommitted(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	s.configure(object.BucketChange{Origin: new("https://example.com"), QuotaBytes: new(int64(10 * filmPartBytes))})
+	s.pull("page", filmPartBytes)
+	s.beginFilm("match", &object.Origin{}).add(7).publish()
+	endless := s.beginFilm("radio", &object.Origin{}).add(11)
+	s.answers(endless.commit(OpPublish, endless.parts), object.NoRoom)
+	s.abortStaging(endless.record.Slot.Staging)
+	s.serves(map[string]int64{"page": filmPartBytes, "match": 7 * filmPartBytes})
+	s.countsBytes(8 * filmPartBytes)
+}
+
+func TestAnOriginsLargeVersionIsTakenThoughOneEntryCannotMakeWayForIt(t *testing.T) {
+	const pages = MaxEvictions + 10
+	s := newSiteOf(t, Format6)
+	s.configure(object.BucketChange{Origin: new("https://example.com"), QuotaBytes: new(int64(pages * leastPulledBytes))})
+	for i := range pages {
+		s.pull(fmt.Sprint("page", i), 1)
+	}
+	const parts = pages * leastPulledBytes / filmPartBytes
+	s.beginFilm("match", &object.Origin{}).add(parts).publish()
+	s.configure(object.BucketChange{}) // as its box does next
+	if used := s.Usage("app").Bytes; used > pages*leastPulledBytes || used < parts*filmPartBytes {
+		t.Errorf("the bucket uses %d bytes", used)
+	}
+}

@@ -68,9 +68,11 @@ func (s *step) setUsage(bucket string, u Usage, exists bool) {
 }
 
 // cost is what a record counts for. A publisher's compressed variants are counted apart, so that it can work out what fits.
-// A pulled record's are pulled records themselves.
+// A pulled record's are pulled records themselves. A fetch counts only from its commit, so one that fails evicts nothing.
 func cost(r object.Record) int64 {
 	switch {
+	case r.Origin != nil && r.Name.IsPart():
+		return 0
 	case r.Origin != nil:
 		return max(r.Size+r.Origin.EncodedBytes, leastPulledBytes)
 	case r.Deleted || r.Upload.IsEncoded():
@@ -149,9 +151,13 @@ func (s *step) quotaOf(bucket string, c Command) int64 {
 
 // admit refuses the command's record if it would be past its bucket's quota even once all that can make way has.
 // If more must make way than one entry may evict, it makes a start, and has the publisher try again.
+// A large version is too dear to fetch again, so it is taken, and its box has the rest make way.
 func (s *step) admit(c Command) object.Reason {
 	if c.Record.IsLarge() {
-		return s.checkParts(&c.Record) // each of which was admitted
+		refused := s.checkParts(&c.Record)
+		if refused != 0 || c.Record.Origin == nil { // a publisher's parts were each admitted
+			return refused
+		}
 	}
 	if s.TakesRoomForRepair(c.Record, s.membersAfter().roster) && !s.evictsAsMuch(c) {
 		return object.NoRoom
@@ -172,7 +178,7 @@ func (s *step) admit(c Command) object.Reason {
 	if kept > room {
 		return object.NoRoom
 	}
-	if len(s.victims(bucket, room)) == MaxEvictions {
+	if !c.Record.IsLarge() && len(s.victims(bucket, room)) == MaxEvictions {
 		s.makeWay(bucket, room)
 		return object.NotNow
 	}
