@@ -108,7 +108,7 @@ func (c *Catalog) Earlier(bucket string) (release object.Release, err error) {
 			continue
 		}
 		r, kept := c.Lookup(file.Stored)
-		if !kept {
+		if !kept || !c.isLinked(r) {
 			return release, object.ErrFileErased
 		}
 		if c.wasRemoved(r) {
@@ -116,6 +116,16 @@ func (c *Catalog) Earlier(bucket string) (release object.Release, err error) {
 		}
 	}
 	return release, nil
+}
+
+// isLinked reports whether any version of its name leads to a file. If none does, it has been erased,
+// though an unfinished upload or object.LostFound may keep its bytes.
+func (c *Catalog) isLinked(file object.Record) bool {
+	r, exists := c.Newest(file.Name)
+	for exists && r.Version > file.Version && r.Stored != file.Version {
+		r, exists = c.Before(file.Name, r.Version)
+	}
+	return r.Stored == file.Version
 }
 
 // keysIn lists all the keys of some layers, in order.

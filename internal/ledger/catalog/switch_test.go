@@ -339,3 +339,15 @@ func TestARecoveryGivesAnUnfinishedDeploysFilesToLostAndFound(t *testing.T) {
 		t.Errorf("it has %d of %d", len(found), manyFiles)
 	}
 }
+
+func TestARollbackDoesNotBringBackAnErasedFileThatAnUploadStillHolds(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	secret := s.stage("page", 1)
+	first := s.deploy(secret).Position
+	s.deploy(s.stage("page", 2))
+	s.amendTo("interrupted", map[string]object.Version{"page": secret})
+	s.answers(s.release("page", first), 0)
+	if _, err := s.Earlier("app"); err != object.ErrFileErased {
+		t.Errorf("a rollback gets %v", err)
+	}
+}
