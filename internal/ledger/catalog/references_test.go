@@ -115,7 +115,8 @@ func (c *churn) checkReferences() {
 			if string(row.value) == present {
 				continue
 			}
-			if link := decode[object.Record](row.value); link.Stored != 0 {
+			link := decode[object.Record](row.value)
+			if link.Stored != 0 {
 				want[link.Stored]++
 			} else {
 				referToParts(&link)
