@@ -142,6 +142,7 @@ func rm(in *invocation) *cobra.Command {
 	cmd.Long = cmd.Short + ".\nAn object from the bucket's origin stays deleted until a purge covers it. To have it fetched anew, use purge alone."
 	cmd.Flags().Uint64Var(&version, "version", 0, "release this version, which frees its disk and can't be undone")
 	isPrefix := cmd.Flags().Bool("prefix", false, "delete every name that begins with the argument, and say how many")
+	erases := cmd.Flags().Bool("erase", false, "with --prefix lost+found/, erase those files, which can't be undone")
 	cmd.MarkFlagsMutuallyExclusive("version", "prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := in.client()
@@ -149,8 +150,11 @@ func rm(in *invocation) *cobra.Command {
 			return err
 		}
 		name := args[0]
+		if err := checkErase(name, *isPrefix, *erases); err != nil {
+			return err
+		}
 		if *isPrefix {
-			return in.deleteUnder(cmd.Context(), c, name)
+			return in.deleteUnder(cmd.Context(), c, name, *erases)
 		}
 		if cmd.Flags().Changed("version") {
 			if err := c.Release(cmd.Context(), name, version); err != nil {

@@ -50,4 +50,10 @@ func TestALargeVersionWhoseCommitARestoreGivesUpCanBeJoinedFromLostAndFound(t *t
 		}
 		return err
 	})
+
+	if said, err := harness.Run(t, "rm", "--prefix", "lost+found/", "--dir", n.Dir); err == nil {
+		t.Errorf("lost+found was hidden, and not freed: %s", said)
+	}
+	n.run("rm", "--prefix", "lost+found/films/", "--erase")
+	n.expectFloor(0)
 }
