@@ -16,7 +16,7 @@ Only the first build and this one were built. The other rivals were rejected by 
 | What holds the parts meanwhile? | A staging, as for a deploy. | The first build's own lease, which erased without proof after a restore from images. A staged version's day of grace: 192 GiB of floor for a day. |
 | What is the root? | That of any version, worked out as the bytes pass, so `deploy` needs no change. Multipart pieces come in any order, so theirs is a hash of the parts' roots. | A hash of the parts' roots for all: every client would have to know where a box cuts. |
 | How are parts erased? | In their version's entry, so the trash, write-offs and freezes treat them as they do it. For 4,096 parts a commit takes 49 ms to apply and an erasure 107 ms. For the most that S3 can make, 143 and 389 ms. Each is one run on a busy machine. | A queue, as in the first build, which must remember each erasure's cause. |
-| What counts toward the quota? | The parts until the commit, and then the version in their place. | The parts throughout: an origin's version would not make way as one. |
+| What counts toward the quota? | The parts until the commit, and then the version in their place. | The parts throughout: an origin's version would not make way as one. An origin's parts count for nothing: [they evicted too soon](audits/stagings-and-large-versions.md). |
 | What is a part called? | Its version's name and its place. | The name alone: leads go by name and stripe, so a site would keep all of it on four boxes at most. |
 | What if one part of a `PUT` fails? | It is sent again from memory. A box has four buffers, and never makes an upload wait for another's. | No buffer, as in the first build, where 4 of 18 uploads through a fault got 503. |
 | A body of unknown length? | One file, which becomes the first part. | Parts from the start: anything up to 256 MiB must be one file, and would be copied twice. |
@@ -57,7 +57,7 @@ Six `put`s of 300 MB at once took their box to 209 MB. Small publishes beside th
 
 1. Nothing over 4 GB was run. `lab/promises` and `lab/sim` make no large versions.
 2. A `put` whose own box dies begins again from the start.
-3. An origin's first reader waits for the whole fetch, and its parts push out the bucket's oldest files before it is certain to end.
+3. An origin's first reader waits for the whole fetch.
 4. Only the first part inherits the demand for the version before.
 5. In a cut, S3's ranges and `HEAD` get no older version in the place of a large one, and no large one in the place of a newer.
 6. A box that lacks the records of more than a version's last 64 parts can't serve those by an excerpt.
