@@ -131,8 +131,9 @@ func (c *churn) checkReferences() {
 			}
 		}
 		for _, row := range firstRows(v, staged, "", "", anyCount) {
-			if _, version := splitNameKey(row.key); decode[int](row.value) != 0 {
-				got[version] = decode[int](row.value)
+			_, version := splitNameKey(row.key)
+			if count := decode[int](row.value); count != 0 {
+				got[version] = count
 			}
 		}
 	})
