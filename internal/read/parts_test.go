@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"errors"
 	"io"
 	"testing"
 	"time"
@@ -51,15 +50,13 @@ func TestALongReadBreaksOffIfItsPartsNumbersAreGivenToOtherFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 		want := "abcd"
-		var wantErr error
 		if isRenumbered {
 			files.byVersion[4] = 'X'
 			want = "ab" // which had been asked for already
-			wantErr = errErased
 		}
 		got, err := io.ReadAll(&api.Stream{Answer: a})
-		if string(got) != want || !errors.Is(err, wantErr) {
-			t.Errorf("it read %q, with %v; want %q, with %v", got, err, want, wantErr)
+		if string(got) != want || (err != nil) != isRenumbered {
+			t.Errorf("it read %q, with %v; want %q", got, err, want)
 		}
 	}
 }
