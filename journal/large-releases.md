@@ -28,3 +28,40 @@ These were weighed and not built, so they have no figures:
 A lease alone is no proof. Voters that are put back from images may have lost an acknowledged commit and kept its staging, and that looks like any election.
 So a lease erases only if the leader that saw the staging's last use still leads. Otherwise the members go to `lost+found`, as they do at once in a recovery.
 The price is that an upload which nobody aborts, and which lies through an election, has to be erased by hand.
+
+## The floor
+
+The first build had holders vouch for each page as it was offered. A client that offered no pages then skipped the check, so it moved to the last step.
+Reading a copy again cost about 83 µs of CPU, or 50 s for 200,000 files' three. Holders already took a copy of under a day on a look at its file, once a census had used up its 5 s of reading.
+A release of over 20,000 files begins there. Older copies are still all read, so the redeploys below, which follow their deploys at once, are the best case.
+
+## Figures
+
+`BenchmarkTiles` in `lab/e2e/sites`: files of 1 kB, three boxes in three sites, and a reader of another bucket at each. Times are seconds, and in brackets the slowest hit in ms.
+The machine was quiet, with 32 cores, unless it says otherwise.
+
+| files | setting | deploy | redeploy of one | rollback |
+| --: | --- | --- | --- | --- |
+| 2,000 | before; disk, 3 runs | 12.4 to 12.8 (8 to 14) | 1.7 to 1.8 (4) | 0.7 to 0.8 (5) |
+| 2,000 | disk, 2 runs | 3.3 (46 to 66) | 1.7 (9) | 0.9 (5) |
+| 20,000 | before; busy machine, 1 run | 121 (37) | 7.1 (42) | 4.7 (42) |
+| 20,000 | disk, 2 runs | 10.8 to 11.1 (47 to 61) | 3.9 (17) | 2.0 (8) |
+| 20,000 | 8 cores, and a disk shared with a deploy of 200,000; 3 runs | 16 to 22 (105 to 166) | 5.1 to 6.6 (53) | 3.2 to 4.8 (24) |
+| 200,000 | tmpfs, 8 cores in all, 3 runs | 91 to 97 (117 to 148) | 10.4 to 10.6 (35 to 54) | 6.5 to 6.9 (32 to 47) |
+| 1,000,000 | tmpfs, busy machine, 1 run, before the floor's check moved | 890 (549) | 127 (56) | 51 (28) |
+
+While 200,000 links were settled, the slowest hit took 44 to 78 ms. No box passed 300 MB at 200,000 files, or 531 MB at a million.
+Four runs of 200,000 on a disk were cut off, at 200 and 240 s, with no figures, which were then printed only after the files had been cleared away. `rm --prefix` deleted 555,500 names in 270 s on the busy machine.
+
+What each change gave, at 200,000 files on 8 cores:
+
+| change | gain |
+| --- | --- |
+| Up to 1,024 uploads at once through one box, where there were 32 | 170 to 1,250 files a second: that box's two threads are then full |
+| Sharing them among three boxes, 512 each | 180 s to 95 s. A file costs 1.8 ms of the three boxes' CPU, so this is near their limit |
+| One page's look-ups at a time on each box | the slowest hit of a redeploy from 114 to 50 ms, and of a rollback from 155 to 63 |
+| A cache that holds the pages under check, and a faster look at the folder | a redeploy from 15.2 to 10.5 s |
+
+**Hits still wait over 50 ms during the upload,** at the boxes that take it. No entry stalls them. Their cores are full, and a commit wakes hundreds of uploads at once.
+[A window that shrinks as uploads queue](large-releases-window.patch) took the slowest hit from 98 to 76 ms, and 50,000 files from 23.7 to 26.4 s, in one run each. It met neither aim, and was left out.
+The next step is fewer goroutines and entries for each small file, by staging many in one request.

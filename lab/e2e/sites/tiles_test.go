@@ -46,6 +46,7 @@ func BenchmarkTiles(b *testing.B) {
 		began := time.Now()
 		slowest.Store(0)
 		do()
+		fmt.Println(step, "took", time.Since(began)) // at once, since clearing the files away can take longer than all the steps
 		b.ReportMetric(time.Since(began).Seconds(), step+"-s")
 		b.ReportMetric(time.Duration(slowest.Load()).Seconds()*1000, step+"-hit-ms")
 	}
