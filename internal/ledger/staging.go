@@ -25,6 +25,10 @@ func (w *Writer) AbortStaging(ctx context.Context, bucket string, id object.Stag
 	if err := id.Check(); err != nil {
 		return err
 	}
+	w.freshness.Fresh(ctx)
+	if !w.view.HasStagings() {
+		return object.ErrNoStaging
+	}
 	return w.submit(ctx, catalog.Command{Op: catalog.OpAbortStaging, Key: bucket, Record: object.Record{Slot: object.Slot{Staging: id}}})
 }
 

@@ -11,6 +11,7 @@ An independent check, by a model that wrote none of them.
 | A long read could go on with another file's bytes. | It looks each part up by number as it comes to it, and voters that are put back from images give numbers again. | It checks that its latest part is still the same upload. Shown with a false catalogue only. |
 | A rollback brought back an erased file. | An interrupted deploy held its bytes, and the rollback took a record for proof that it was not erased. | A version of the name must lead to it. |
 | `rm --prefix lost+found/` emptied the listing, and freed neither disk nor quota. | No rule erases anything there. | It is refused without `--erase`. |
+| In mid-upgrade, `uploads --abort` said "there is no box called". | It proposed an entry that the format lacks. | It answers 404 itself. |
 
 ## Held
 
@@ -20,10 +21,12 @@ An independent check, by a model that wrote none of them.
 - `aws s3 cp` up, across and down, a copy in one request, and an undo. Erasing them emptied every floor.
 - Four deploys of one bucket at once, rollbacks, and `rm --prefix` beside a deploy and a retention rule. Odd and empty prefixes.
 - A deploy that was killed, backed up, restored on empty disks and run again sent only the rest.
+- Deploys of 700 files and rollbacks by both builds' commands: beside `3984dbec`, after going back to it, and after the upgrade. The catalogues were equal.
+- With every copy of its early parts deleted, a `PUT` now gets 503 and leaves nothing.
 - The uploader's death: its parts were erased, or went to `lost+found` if it led. Eight `PUT`s at once through a holder's death.
 
 ## Not mended
 
-Three rows are in [the known issues](../../docs/known-issues.md). To make sure of every part in a cut would cost each seek up to 4,096 searches, when boxes can least afford it.
+Four rows are in [the known issues](../../docs/known-issues.md). To make sure of every part in a cut would cost each seek up to 4,096 searches, when boxes can least afford it.
 
 By reading only: a multipart upload's notes name its parts by number, name and size. After a restore from images, another upload of that name could have such a number.

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,9 @@ func TestALargeVersionIsRefusedWithItsReasonUntilEveryBoxIsUpgraded(t *testing.T
 			return err
 		}
 		return nil
+	})
+	harness.Within(t, 2*harness.RepairedIn, "an abort finds no such upload", func() error {
+		return first.Delete("-/uploads/films/abc").Refuses(http.StatusNotFound)
 	})
 	for _, b := range n.Boxes[1:] {
 		replace(b, current)
