@@ -29,6 +29,8 @@ type conn struct {
 	costlyReads atomic.Int32
 	// movedBytes counts what quic-go has taken of all the answers.
 	movedBytes atomic.Int64
+	// lookedPackets counts those that had come by the last lookForTaking.
+	lookedPackets atomic.Uint64
 
 	mu sync.Mutex // taken before the limiter's
 	// control is nil until the client has been greeted.
@@ -61,7 +63,10 @@ func (c *conn) serve() {
 	if c.greet() != nil {
 		return
 	}
-	c.slot.OnStop(c.sendAway)
+	c.slot.OnStop(func() {
+		c.sendAway()
+		c.lookForTaking()
+	})
 	go c.readSideStreams()
 	var opened time.Time
 	for {
@@ -100,6 +105,16 @@ func (c *conn) take(id quic.StreamID) bool {
 		c.nextID = id + streamIDStep
 	}
 	return !c.isLeaving
+}
+
+// lookForTaking notes that the client is still taking an answer, if it has sent a packet since the last look.
+// No write shows that: on a slow link one takes seconds, and the last returns long before its bytes arrive.
+func (c *conn) lookForTaking() {
+	packets := c.quic.ConnectionStats().PacketsReceived
+	if c.lookedPackets.Swap(packets) != packets {
+		c.slot.AskedForMore()
+		c.wasUsed.Store(true)
+	}
 }
 
 // fail ends the connection, unless it has ended.

@@ -152,8 +152,13 @@ func (l *Listener) accept(ctx context.Context, listener *quic.EarlyListener) {
 	}
 }
 
-// HasRested reports whether no request has been in progress since the last call.
-func (l *Listener) HasRested() bool { return !l.wasUsed.Swap(false) && l.requests.Load() == 0 }
+// HasRested reports whether no request has been in progress since the last call, nor any answer on its way.
+func (l *Listener) HasRested() bool {
+	for _, c := range l.accounts.all() {
+		c.lookForTaking()
+	}
+	return !l.wasUsed.Swap(false) && l.requests.Load() == 0
+}
 
 // Close tells every client that its connection has ended, and gives the port back.
 func (l *Listener) Close() {

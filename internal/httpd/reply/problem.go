@@ -108,7 +108,10 @@ func LastAnswer(err error) string {
 
 // Unreadable refuses a request that no frontend can be given.
 func Unreadable(w http.ResponseWriter, status int) {
-	const detail = "the request's target or headers are malformed, too long or not supported; a % in a path must be written as %25"
+	detail := "the request's target or headers are malformed, too long or not supported; a % in a path must be written as %25"
+	if status == http.StatusMisdirectedRequest {
+		detail = "this host name is not served over HTTP/3; ask again by TCP"
+	}
 	problem(status, detail).send(w, status, problemType)
 }
 

@@ -406,6 +406,58 @@ func TestAStoppingPortFinishesItsHTTP3AnswersAndTakesNoMore(t *testing.T) {
 	until(t, "the UDP port is given back", p.isUDPFree)
 }
 
+// watchForStall gives a function that reports whether the test's own process has been kept waiting since.
+func watchForStall(t *testing.T) (hasStalled func() bool) {
+	const step = 10 * time.Millisecond
+	var last, longest atomic.Int64
+	began := time.Now()
+	go func() {
+		for t.Context().Err() == nil {
+			now := int64(time.Since(began))
+			longest.Store(max(longest.Load(), now-last.Swap(now)))
+			time.Sleep(step)
+		}
+	}()
+	return func() bool { return max(longest.Load(), int64(time.Since(began))-last.Load()) > int64(25*step) }
+}
+
+func TestARiderOnASlowLinkGetsItsWholeAnswerThoughHTTP3IsEnding(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*quicPort){
+		"the port stops":   func(p *quicPort) { p.stop() },
+		"it is turned off": func(p *quicPort) { p.udp.Want(false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := newQUICPort(t, ampleRoom)
+			page := strings.Repeat("x", 90_000)
+			p.handle = func(_ context.Context, w http.ResponseWriter, _ string, _ io.Reader) {
+				end(p)
+				io.WriteString(w, page)
+			}
+			conn := p.serve().dial(newRider())
+			<-conn.HandshakeComplete()
+			conn.Pace(150 * time.Millisecond)
+			hasStalled := watchForStall(t)
+			request, _ := http.NewRequest(http.MethodGet, "https://box/page", nil)
+			response, err := conn.RoundTrip(request)
+			must(t, err)
+			most, _ := io.CopyN(io.Discard, response.Body, int64(len(page))*9/10)
+			wasLeft := p.isUDPFree() // so no lost packet would have been sent again
+			rest, err := io.Copy(io.Discard, response.Body)
+			conn.Pace(0)
+			switch {
+			case err == nil && most+rest == int64(len(page)) && !wasLeft:
+			case hasStalled():
+				t.Skip("this machine stalled, so the rider may have seemed to stand still")
+			default:
+				t.Errorf("it got %d bytes (%v), and the port had closed before the last of them: %v", most+rest, err, wasLeft)
+			}
+			until(t, "the UDP port is given back", p.isUDPFree)
+		})
+	}
+}
+
 func TestHTTP3AndTCPShareAPortsConnections(t *testing.T) {
 	t.Parallel()
 	p := newQUICPort(t, connlimit.Limits{Connections: 1, Bytes: 1 << 30}).serve()

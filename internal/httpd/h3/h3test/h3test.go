@@ -58,10 +58,13 @@ type mutable struct {
 	// repeats counts the datagrams that were the same as the last.
 	repeats atomic.Int64
 	last    []byte
+	// pace is the nanoseconds that each datagram takes to read.
+	pace atomic.Int64
 }
 
 func (m *mutable) ReadFrom(p []byte) (int, net.Addr, error) {
 	<-m.deaf
+	time.Sleep(time.Duration(m.pace.Load()))
 	n, from, err := m.PacketConn.ReadFrom(p)
 	if err == nil && bytes.Equal(p[:n], m.last) {
 		m.repeats.Add(1)
@@ -149,6 +152,9 @@ func (c *Conn) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // Repeats counts the datagrams that have come twice running.
 func (c *Conn) Repeats() int64 { return c.socket.repeats.Load() }
+
+// Pace has the connection read only one datagram in each interval, as on a slow link.
+func (c *Conn) Pace(interval time.Duration) { c.socket.pace.Store(int64(interval)) }
 
 // Mute has the connection send nothing more, not even a goodbye.
 func (c *Conn) Mute() { c.socket.isMute.Store(true) }
