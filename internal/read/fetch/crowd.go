@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +80,12 @@ func (c *crowd) admit(w machine.Want, to roster.Box, noReferral bool) []roster.B
 	if len(others) >= fanOut && !noReferral && c.isWorthADetour(w, sent.count) {
 		return others
 	}
-	sent.count++
+	// A box that asks again is no crowd. A stolen one could otherwise have every reader pointed at itself alone.
+	isRepeat := func(d delivery) bool { return d.to == to }
+	if at := slices.IndexFunc(sent.latest, isRepeat); at < 0 || sent.latest[at].at.Before(sent.since) {
+		sent.count++
+	}
+	sent.latest = slices.DeleteFunc(sent.latest, isRepeat)
 	sent.latest = append(sent.latest[max(0, len(sent.latest)+1-maxBoxesInReply):], delivery{to: to, at: now})
 	c.sent.Add(key, sent)
 	return nil

@@ -50,3 +50,18 @@ func TestASiteThatInsistsIsNeverPointedElsewhere(t *testing.T) {
 		t.Errorf("it went to %d of 500 sites", got)
 	}
 }
+
+func TestABoxThatAsksOverAndOverHasNobodyPointedAtIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, priority := range []machine.Priority{machine.Start, machine.Rest} {
+			crowd := newCrowd(func() float64 { return 1 })
+			want := machine.Want{Record: object.Record{Version: 1, Size: 1 << 20}, Priority: priority}
+			for range 100 {
+				crowd.admit(want, "thief", true)
+			}
+			if others := crowd.admit(want, "honest", false); others != nil {
+				t.Errorf("at priority %d, the first other box was pointed at %v", priority, others)
+			}
+		}
+	})
+}
