@@ -140,7 +140,7 @@ func (m *Machine) launch(now time.Duration) {
 		m.ready = m.ready[1:]
 		from, ok := c.choose(j)
 		if ok && from.usesUplink() && c.isRationed(j) {
-			m.ration.waiting = append(m.ration.waiting, j)
+			m.ration.add(j, from)
 		} else if ok && from.usesUplink() && j.priority != Start && len(j.waiters) > 0 {
 			j.turn = m.turnOf(j, now)
 			at, _ := slices.BinarySearchFunc(m.held, j.turn+1, func(other *job, turn time.Duration) int { return int(other.turn - turn) })

@@ -220,6 +220,8 @@ type job struct {
 	// turn orders it among those that are held. queued is set while it is there or ready, and stranded while it waits for a search.
 	turn                    time.Duration
 	queued, stranded, ended bool
+	// rationedFrom is the site of the source that it had when it last began to wait for its ration.
+	rationedFrom roster.Site
 	// found is set once a search has given it a source, and misled once that has failed it too.
 	found, misled bool
 	// early is bytes that came before the ChunkHashes.

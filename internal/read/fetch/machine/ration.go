@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
 )
 
 // Readers can want more than a thin uplink carries. If all their starts were asked for, the queue
@@ -13,7 +14,8 @@ import (
 // who have left, while the ledger and every probe waited, and the site would never recover.
 //
 // So once chunks are seen to queue for long, a box asks for only as much as has lately come. The
-// other reads wait here, and the newest goes first, since in order all would be late.
+// other reads wait here, and the newest goes first, since in order all would be late. But the queue
+// may be a source's own, so a read from a site that has sent nothing late goes before them.
 
 const (
 	// Rationing begins when a chunk has taken rationAfter, and none has been prompt for rationedQueue.
@@ -37,6 +39,28 @@ type ration struct {
 	clearAt, clearDue time.Duration
 	// askedAt is when one was last let go.
 	askedAt time.Duration
+	// lateSites have sent a chunk late since clearAt.
+	lateSites map[roster.Site]bool
+}
+
+func (r *ration) add(j *job, from Source) {
+	j.rationedFrom = from.Site
+	r.waiting = append(r.waiting, j)
+}
+
+// takeNext removes the first job of the newest read, by preference of those from sites that are not late.
+func (r *ration) takeNext() *job {
+	newest := r.waiting[len(r.waiting)-1]
+	for _, j := range slices.Backward(r.waiting) {
+		if !r.lateSites[j.rationedFrom] {
+			newest = j
+			break
+		}
+	}
+	at := slices.IndexFunc(r.waiting, func(j *job) bool { return j.version == newest.version })
+	next := r.waiting[at]
+	r.waiting = slices.Delete(r.waiting, at, at+1)
+	return next
 }
 
 func (r *ration) cameLately(now time.Duration) float64 {
@@ -44,7 +68,13 @@ func (r *ration) cameLately(now time.Duration) float64 {
 }
 
 func (r *ration) noteChunk(a *attempt, bytes int, now time.Duration) {
-	if bytes > slipBytes && a.isPrompt(now) {
+	switch {
+	case !a.isPrompt(now) && r.lateSites == nil:
+		r.lateSites = map[roster.Site]bool{a.Site: true}
+	case !a.isPrompt(now):
+		r.lateSites[a.Site] = true
+	case bytes > slipBytes:
+		r.lateSites = nil
 		r.clearAt = now
 		r.clearDue = max(r.clearDue, a.sent+a.RTT)
 	}
@@ -86,10 +116,7 @@ func (c *chooser) releaseRation() {
 	onTheWay := rationedQueue + r.rtt + c.ownDelay
 	room := max(leastRation, int(r.cameLately(c.now)*onTheWay.Seconds()/rationedQueue.Seconds())) - c.inUplinksQueue()
 	for len(r.waiting) > 0 && (room > 0 || c.now-r.askedAt >= rationedQueue) {
-		newest := r.waiting[len(r.waiting)-1].version
-		at := slices.IndexFunc(r.waiting, func(j *job) bool { return j.version == newest })
-		j := r.waiting[at]
-		r.waiting = slices.Delete(r.waiting, at, at+1)
+		j := r.takeNext()
 		c.dropLostRelays(j, c.now)
 		from, ok := c.choose(j)
 		c.proceed(j, from, ok)

@@ -83,3 +83,53 @@ func TestASourceThatSendsNothingDoesNotUseUpTheRationForLong(t *testing.T) {
 		t.Errorf("once that had come promptly, it asked for %v", asked)
 	}
 }
+
+// byVersion is a script's view in which its own version is only at far, and any other only at near.
+type byVersion struct{ *script }
+
+func (v byVersion) Sources(rec object.Record, _ int) []Source {
+	if rec.Version == v.rec.Version {
+		return []Source{far}
+	}
+	return []Source{near}
+}
+
+func TestADownloadFromOneSlowSourceHoldsUpAReadFromAnotherOnlyBriefly(t *testing.T) {
+	const (
+		step      = 10 * ms
+		readAhead = 16
+		chunkTime = 400 * ms
+	)
+	for begins := 5 * time.Second; begins < 7*time.Second; begins += 7 * step {
+		s := play(t)
+		s.view = byVersion{s}
+		for chunk := range readAhead {
+			s.want("ann", Rest, chunk)
+		}
+		var owed []int
+		next := readAhead
+		for ; s.now < 30*time.Second; s.after(step) {
+			if s.now%chunkTime == 0 && len(owed) > 0 {
+				s.send("far", owed[0], bytesOf(owed[0])).want("ann", Rest, next)
+				owed = owed[1:]
+				next++
+			}
+			if s.now == begins {
+				s.read(1000, object.ChunkBytes)
+			}
+			isAsked := false
+			for _, ask := range s.Flush(s.now).Asks {
+				isAsked = isAsked || ask.To.Box == "near"
+				if ask.To.Box == "far" && !slices.Contains(owed, ask.Chunk) {
+					owed = append(owed, ask.Chunk)
+				}
+			}
+			if isAsked {
+				break
+			}
+		}
+		if s.now > begins+rationedQueue {
+			t.Errorf("a read that began at %v waited %v to be asked for", begins, s.now-begins)
+		}
+	}
+}
