@@ -88,7 +88,7 @@ func (tr *trial) filesOf(versions map[int]bool) map[int]bool {
 // must be where its name says in a write, and that write must have met a fault.
 func (tr *trial) eraseFoundParts(b *harness.Box, o harness.Found) (isParts bool) {
 	name, place, isParts := strings.Cut(o.MeantFor, ".part-")
-	if !isParts {
+	if !isParts || !tr.hasSmallParts {
 		return false
 	}
 	var piece, offset int

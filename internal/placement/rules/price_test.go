@@ -64,7 +64,7 @@ func TestWhatWasSpentWhileADiskHadRoomIsNoDebtOnceItIsFull(t *testing.T) {
 	before := l.price / leastPrice
 	l.read(piece(room+1, 0), true)
 	l.settle()
-	if after := l.price / fullDiskPrice; l.rent == 0 || after > before {
+	if after := l.price / fullDiskPrice; l.rent == 0 || after > min(before, 2) {
 		t.Errorf("with a rent of %g, the price is %g times its least, and was %g times", l.rent, after, before)
 	}
 }
