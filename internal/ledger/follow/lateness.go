@@ -1,14 +1,43 @@
 package follow
 
 import (
+	"context"
 	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
 )
 
-// longestAllowance leaves a held poll within the lease.
-const longestAllowance = 5 * time.Second
+const (
+	// longestAllowance leaves a held poll within the lease.
+	longestAllowance = 5 * time.Second
+	// A poll and its answer wait turnsPerAnswer times for the processor at the box that asks.
+	turnsPerAnswer = 4
+	// While those waits are starvedLag or more, a poll has up to longestOvertime beyond its allowance.
+	starvedLag      = 100 * time.Millisecond
+	longestOvertime = 15 * time.Second
+)
+
+// withTimeToListen is context.WithTimeout, but for a box that is starved, whose answer may be lying
+// unread. To give that up would waste it, and narrow the window until the box could never catch up.
+// The context's cause tells a timeout.
+func (f *Follower) withTimeToListen(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	last := time.Now().Add(timeout + longestOvertime)
+	var look func()
+	look = func() {
+		if ctx.Err() == nil && f.roundPace.ownLag() >= starvedLag && time.Now().Before(last) {
+			time.AfterFunc(turnsPerAnswer*starvedLag, look)
+		} else {
+			cancel(context.DeadlineExceeded)
+		}
+	}
+	timer := time.AfterFunc(timeout, look)
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
 
 // A lateness has how long to wait for each box whose answers take over answerTime. A poll that is
 // given up is sent again, or to another box, so at a fixed allowance late links would be given more

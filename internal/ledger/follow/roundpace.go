@@ -68,7 +68,14 @@ func (p *roundPace) ownGap() time.Duration {
 }
 
 // isLate reports whether work is waiting to run at this box.
-func (p *roundPace) isLate() bool { return p.lag != nil && p.lag() >= lateLag }
+func (p *roundPace) isLate() bool { return p.ownLag() >= lateLag }
+
+func (p *roundPace) ownLag() time.Duration {
+	if p.lag == nil {
+		return 0
+	}
+	return p.lag()
+}
 
 func (p *roundPace) slowedLocked(gap time.Duration) time.Duration {
 	since := time.Since(p.sampled)
