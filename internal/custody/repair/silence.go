@@ -27,6 +27,8 @@ const (
 	settlingTime = probeTimeout + 3*suspectTimeout
 	// heardLately is how long a word from a box saves calling it in the roll call.
 	heardLately = 20 * time.Second
+	// dialsBesideMissing is how many boxes one roll call dials because one other holder of a copyset is missing.
+	dialsBesideMissing = 4
 )
 
 // lookInto has a box probed for a while, though it may share nothing with this one. It may even be this one, whose disk has hung.
@@ -152,40 +154,68 @@ func (rp *Repairer) quietWards(recorded []roster.Box, isWard func(roster.Box) bo
 }
 
 // callRoll looks into the wards that hold copysets from none of whose holders anything has been
-// heard, since nobody would report their deaths. Unless one of those holders is known to be missing,
-// it opens one connection at most.
+// heard, since nobody would report their deaths.
 func (rp *Repairer) callRoll(sets []object.Copyset, silent map[roster.Box]bool) {
-	isInTouch := func(box roster.Box) bool {
-		link := rp.cfg.Net.Link(box)
-		return box == rp.self.Box || !silent[box] && !link.Suspect && time.Since(link.Heard) < heardLately
-	}
 	isWard := rp.wardTest()
-	isMissing := func(box roster.Box) bool { return silent[box] || rp.isOutOfReach(box) }
-	var cold []roster.Box
+	standingOf := func(box roster.Box) standing {
+		link := rp.cfg.Net.Link(box)
+		return standing{
+			isInTouch: box == rp.self.Box || !silent[box] && !link.Suspect && time.Since(link.Heard) < heardLately,
+			isMissing: silent[box] || rp.isOutOfReach(box),
+			isWard:    isWard(box),
+			needsDial: rp.needsDial(box),
+		}
+	}
+	for _, box := range chooseForRollCall(sets, standingOf) {
+		rp.lookInto(box)
+	}
+}
+
+// A standing is what a steward knows of a box as it calls the roll.
+type standing struct{ isInTouch, isMissing, isWard, needsDial bool }
+
+// chooseForRollCall opens few connections, but for the last holder of a copyset. An outage takes
+// one holder from very many, and the other two are nearly always there to report it.
+func chooseForRollCall(sets []object.Copyset, standingOf func(roster.Box) standing) (chosen []roster.Box) {
+	var cold, besideMissing []roster.Box
 	for _, set := range sets {
-		if set.Versions == 0 || slices.ContainsFunc(set.Holders, isInTouch) {
+		if set.Versions == 0 || slices.ContainsFunc(set.Holders, func(box roster.Box) bool { return standingOf(box).isInTouch }) {
 			continue
 		}
-		isAnyMissing := slices.ContainsFunc(set.Holders, isMissing)
+		missing := 0
 		for _, box := range set.Holders {
-			switch {
-			case !isWard(box):
-			case isAnyMissing:
-				rp.lookInto(box)
-			default:
+			if standingOf(box).isMissing {
+				missing++
+			}
+		}
+		for _, box := range set.Holders {
+			switch s := standingOf(box); {
+			case !s.isWard:
+			case missing == 0:
 				cold = append(cold, box)
+			case s.needsDial && missing < len(set.Holders)-1:
+				besideMissing = append(besideMissing, box)
+			default:
+				chosen = append(chosen, box)
 			}
 		}
 	}
-	slices.Sort(cold)
-	cold = slices.Compact(cold)
-	rand.Shuffle(len(cold), reflect.Swapper(cold))
+	chosen = append(chosen, drawDistinct(besideMissing, dialsBesideMissing)...)
 	hasDialled := false
-	for _, box := range cold[:min(len(cold), probesPerTick)] {
-		dials := rp.needsDial(box)
+	for _, box := range drawDistinct(cold, probesPerTick) {
+		dials := standingOf(box).needsDial
 		if !dials || !hasDialled {
-			rp.lookInto(box)
+			chosen = append(chosen, box)
 		}
 		hasDialled = hasDialled || dials
 	}
+	return chosen
+}
+
+// drawDistinct picks up to so many of some boxes at random. It reorders them.
+func drawDistinct(boxes []roster.Box, most int) []roster.Box {
+	slices.Sort(boxes)
+	boxes = slices.Compact(boxes)
+	rand.Shuffle(len(boxes), reflect.Swapper(boxes))
+	return boxes[:min(len(boxes), most)]
 }
