@@ -79,7 +79,7 @@ func sharedStorage() []overlay.Patch {
 	return []overlay.Patch{
 		{File: "$INTERNAL/ledger/tables/segment/segment.go", Old: "cachedBlocks = 1024", New: "cachedBlocks = 64"},
 		{File: "$INTERNAL/ledger/catalog/cache.go", Old: "cacheSets = 16384", New: "cacheSets = 256"},
-		{File: "$INTERNAL/ledger/catalog/cache.go", Old: "versionSlots = 8192", New: "versionSlots = 512"},
+		{File: "$INTERNAL/ledger/catalog/cache.go", Old: "versionSlots = 16384", New: "versionSlots = 512"},
 		{File: "$INTERNAL/ledger/tables/root.go", Old: "checkedAtStartBytes = 64 << 20", New: "checkedAtStartBytes = 0"},
 		{File: "$INTERNAL/ledger/catalog/checkpoint.go", Old: "cutBytes = 40 << 20", New: "cutBytes = 1 << 20"},
 		{File: "$INTERNAL/roster/simulated.go", New: rosterSource},
