@@ -114,3 +114,8 @@ The whole target needs 250 machines for about 25 minutes, which is over 800 core
 
 [The causes of the second run's failures](inheriting-a-wait.md) have since been mended, and less is guessed. Going round a late box has shown no gain among 64 boxes, and hot starts and dials of silent sites matter only among hundreds of sites.
 So: **with the same workload on as many machines, do starved boxes now serve their reads, and do healthy ones stop waiting for them?** None is rented to spare, since a trial foretells little of a machine's theft.
+
+**The lab spoiled it, at a cost of 165 core-hours, before a read was played.** The machines lost 27% of their time in the trial. One with 50 boxes fell behind in the preload, at a load of over 100, and a minute after it one of its boxes
+still marked its answers stale. The lab took that for a failure to start, and called the run off. It now says so, and goes on. The other machines had joined in about a minute, and the preload took under 230 s where it had taken 395.
+
+What was left would not pay for 4,000 again. So the same question goes to 2,000 boxes on 62 machines, with half of the reads, objects and publishers, and as many publishes. That still has hundreds of sites, and relays.

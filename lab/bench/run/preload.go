@@ -60,20 +60,29 @@ func (s *session) preload(ctx context.Context) error {
 	}
 	s.say("preloaded %d objects", len(s.acked))
 	s.finished("preloading")
-	if err := s.system.Settle(ctx); err != nil {
+	if err := s.settle(ctx); err != nil {
 		return err
-	}
-	if s.spans() {
-		if err := s.settleWithOthers(ctx); err != nil {
-			return err
-		}
-	} else {
-		s.awaitBareFloor(ctx)
 	}
 	s.auditor.Measure(s.files.uses.Write)
 	runtime.GC()
 	// Without the flush, the kernel would write the preload out in the middle of the run.
 	return cmp.Or(ctx.Err(), flush(s.scratch), links.SetCapped(true))
+}
+
+// settle waits for the system to come to rest. Among many machines some box is always late, so one
+// that is ends nothing: its reads are judged like any other's.
+func (s *session) settle(ctx context.Context) error {
+	err := s.system.Settle(ctx)
+	if s.spans() {
+		if err != nil {
+			s.say("going on, though %v", err)
+		}
+		return s.settleWithOthers(ctx)
+	}
+	if err == nil {
+		s.awaitBareFloor(ctx)
+	}
+	return err
 }
 
 // settleWithOthers returns once every machine's objects are published, and due at every box.
