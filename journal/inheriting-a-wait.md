@@ -23,12 +23,14 @@ A small object was already one request and one answer on each hop. Its 74 messag
 
 ## What changed
 
-Each figure is one run on a crowded machine. The changes within a row were not timed apart.
+Each figure is one run on a crowded machine, whose other work made the later runs of *starved* harsher. The changes within a row were not timed apart.
 
 | change | trial | before | after |
 | --- | --- | --: | --: |
-| The gate holds up and refuses nothing under 100 reads a second, counted by chunks. Late boxes are gone round, as below. | *starved:* reads that failed at those boxes | 75% | 12% |
-| And a late box allows each answer four of its own lags before it probes or hedges. | the same: the median wait, s | 9.6 | 3.8 |
+| The gate holds up and refuses nothing under 100 reads a second, counted by chunks. Late boxes are gone round, as below. | *starved:* reads that failed at those boxes | 75%, 78% | 12%, 12%, 36%, 36% |
+| And a late box allows each answer four of its own lags before it probes or hedges. | the same: the median wait, s | 9.6 | 3.8, and 26 in the harsher runs |
+| A starved box waits up to 15 s longer for a poll's answer. It had thrown each away, and narrowed its window to 2 KB. | the same: reads that failed | 36% | 38% |
+| | versions over 10 s too old, all marked | 52, 42 | 1 |
 | A start goes to eight sites a second, or to 20 ms of the uplink, and the rest are pointed at those. | *crowd,* read 0.9 s after the publish begins: p99, ms | 910 | 19 |
 | | read after 0.3 s | 3,232 | 108 |
 | A choked uplink's starts are rationed. | *jam:* reads that failed | 19% | 2.2% |
@@ -36,6 +38,7 @@ Each figure is one run on a crowded machine. The changes within a row were not t
 | A holder that says that it is late is not excused by the uploads under way. | simulated, 40 publishes a second: those of 400 that took over 2 s | 221 | 0 |
 | Moved versions share a survey. | by the rule: questions a second for moves, among 96 trusted holders | 96 | 11 |
 | A silent site that nothing awaits is probed once in 10 ms for each box of the network. | by the rule: dials a second at that site, at most | about 330 | 100 |
+| A roll call dials four of the holders that share a copyset with one that is missing, and not all. | simulated, 1,000 boxes after a heal: a trusted box's handshakes a second | 3.7 to 6.2 | 2.6 |
 
 - *Starved* is 64 real boxes with the target's reads and 50 publishes a second. For 35 s, 29 of them share one core with 36 busy loops, and get half of what they use. With 18 loops neither build failed a read.
   The sites with the most readers still fall behind the ledger, since the reads that wait for it take a third of their CPU.
