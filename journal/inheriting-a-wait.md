@@ -69,5 +69,7 @@ The links' relay already sleeps between batches and makes one read and one write
 
 ## Not done
 
+Compressing runs of entries was 5 to 29% of six boxes' CPU in a preload. Level 2 in place of 7 halves that, for 5% more bytes on thin links and disks, so it stays.
+
 An ordinary box's profile is flat: the ledger 21%, placement about 15%, the scheduler 9%, and sending 7%. Nothing here makes a calm box cheaper.
 The leader's 1,200 messages a second, once it had left the busiest publisher, were 456 of Raft and 282 surveys. Raft's go by the publishes, and not by the boxes.
