@@ -75,4 +75,5 @@ and a rider can connect again in between. The box now prompts them itself, from 
 ## What it doesn't do
 
 A dead box's connection is not prompted if it is newer than the last list, or if the box that had the list died too. Nor is one by QUIC.
-A box that stops cleanly has its floating addresses' connections reset, where it would finish those at its own address.
+A box that stops cleanly keeps its floating addresses for 3 s more, and then the answers that are still moving are reset. To keep them for the 25 s that
+it gives at its own address would refuse every new connection for as long. [An independent check](audits/the-fleet.md) has the runs.

@@ -128,7 +128,7 @@ func (h *Holder) Fault() string {
 	return fmt.Sprintf("%v: %v", first, faults[first])
 }
 
-// Run holds the box's share until ctx ends, and then gives it up.
+// Run holds the box's share until ctx ends, and then leaves it to lapse.
 func (h *Holder) Run(ctx context.Context) error {
 	defer h.working.Wait()
 	defer h.setAble(nil, nil)
@@ -188,6 +188,7 @@ func (h *Holder) reviewShare(ctx context.Context, r ring, last share) share {
 		if h.tenancies[address] == nil && (wasOurs || isHome) {
 			t := &tenancy{address: address, holder: h, link: h.cfg.Link, log: h.cfg.Log}
 			t.released = func() { h.promptOwnRiders(ctx, address) }
+			t.isStopping = func() bool { return ctx.Err() != nil }
 			var life context.Context
 			life, t.end = context.WithCancel(ctx)
 			t.isHome.Store(isHome)

@@ -336,3 +336,23 @@ func TestAnAddressThatAnotherMachineHasIsReportedAndNotTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAddressStaysWithItsAnswersWhileItsBoxStopsAndStartsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLAN(t, 1, 4, 4)
+		l.settles("the start")
+		stays := func(span time.Duration) {
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				l.locked(func() {
+					if !l.hosts[1].has(l.floats[1]) || l.rider[l.floats[1]] != l.hosts[1] {
+						t.Fatal("the address has left its box")
+					}
+				})
+			}
+		}
+		start := l.strike("a stop", l.hosts[1:2])
+		stays(2 * time.Second)
+		start()
+		stays(promised)
+	})
+}

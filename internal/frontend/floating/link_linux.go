@@ -135,7 +135,7 @@ func (ThisHost) Release(address netip.Addr) error {
 // isLeased reports whether an address is one that Hold has added.
 func isLeased(a netlink.Addr) bool {
 	ones, bits := a.Mask.Size()
-	return ones == bits && a.ValidLft >= 0 && a.ValidLft <= int(lease/time.Second)
+	return ones == bits && a.ValidLft >= 0 && a.ValidLft <= int(partingLease/time.Second)
 }
 
 func alone(address netip.Addr) *net.IPNet {

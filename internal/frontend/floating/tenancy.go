@@ -16,6 +16,9 @@ import (
 const (
 	// lease is how long the kernel keeps the address of a box that has been killed or hangs. It counts in whole seconds.
 	lease = 2 * time.Second
+	// partingLease is the last that a box takes as it stops. The answers under way can end in that time, and after a restart
+	// the address has never moved. With the takeover that otherwise follows, it is within the 5 s that are promised.
+	partingLease = 3 * time.Second
 	// renewEvery leaves a busy box most of a lease to be late in.
 	renewEvery = 250 * time.Millisecond
 	// A new holder announces itself firstAnnouncements times running, since a broadcast may be lost.
@@ -37,6 +40,8 @@ type tenancy struct {
 	// released is called each time that the address has been given up.
 	released func()
 	end      context.CancelFunc
+	// isStopping reports whether the whole box is.
+	isStopping func() bool
 	// isHome is set if the box is the address's home, and hasEnded once the address has been given up for good.
 	isHome, hasEnded atomic.Bool
 
@@ -171,8 +176,12 @@ func (t *tenancy) renew() error {
 }
 
 func (t *tenancy) release() {
+	isParting := t.isStopping() && t.isHeld()
 	t.noteRenewal(time.Time{})
 	defer t.released()
+	if isParting && t.link.Hold(t.address, partingLease) == nil {
+		return
+	}
 	if err := t.link.Release(t.address); err != nil {
 		t.log.Warn("can't release a floating address, and so leaves its lease to run out", "address", t.address, "err", err)
 		return
