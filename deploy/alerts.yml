@@ -50,7 +50,7 @@ groups:
           action: Bring back most of the voters that `tidewater status` lists, or the links to them.
 
       - alert: TidewaterTwoLedgers
-        expr: sum(tidewater_ledger_leader) > 1 or sum(tidewater_ledger_rival) > 0
+        expr: sum(tidewater_ledger_leader) > 1 or sum(tidewater_ledger_rival) > 0 or max(tidewater_finding{kind="two-ledgers"}) == 1
         for: 10m
         labels: {severity: page}
         annotations:
@@ -66,7 +66,7 @@ groups:
           action: Give again any order that may have been lost, and then run `tidewater confirm-recovery`.
 
       - alert: TidewaterTooFewVoters
-        expr: max(tidewater_ledger_voters) < 3
+        expr: max(tidewater_ledger_voters) < 3 or max(tidewater_finding{kind="too-few-voters"}) == 1
         for: 10m
         labels: {severity: page}
         annotations:

@@ -169,3 +169,20 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="TidewaterUnwatched"}', value: 1}]
+
+  - name: one box that is stolen or behind can't silence what the trusted boxes have found
+    interval: 1m
+    input_series:
+      - *watched
+      - {series: 'tidewater_ledger_voters{instance="thief"}', values: 5x30}
+      - {series: 'tidewater_ledger_fresh{instance="thief"}', values: 1x30}
+      - {series: 'tidewater_finding{instance="a", kind="too-few-voters", severity="critical"}', values: 1x30}
+      - {series: 'tidewater_finding{instance="a", kind="two-ledgers", severity="critical"}', values: 1x30}
+      - {series: 'tidewater_finding{instance="a", kind="no-leader", severity="critical"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNoLeader"}', value: 1}
+          - {labels: '{alertname="TidewaterTooFewVoters"}', value: 1}
+          - {labels: '{alertname="TidewaterTwoLedgers"}', value: 1}
