@@ -16,6 +16,8 @@ A new program may crash before it has read a flag, so going back can't be its jo
 The two talk by one small file, which the child changes when it has been ready, with news from the leader, for 5 s, or just before it gives its disk a later format. The programs are among the credentials, since a box
 that had lost its disk would otherwise return on a release that may be too old to follow the ledger.
 
+That trial proved too short: [an independent check](audits/the-fleet.md) added ten minutes of probation.
+
 ## Who chooses a wave
 
 Boxes that each took a lease would need no conductor, but ordinary boxes may not write to the ledger, and 4,000 would contend. So the first steward writes each wave into the order, by a conditional

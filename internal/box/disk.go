@@ -38,6 +38,7 @@ func (b *box) openLedger(cfg ledger.Config) (*ledger.Ledger, error) {
 		return nil, err
 	}
 	cfg.RaiseLabel = b.raiseLabel
+	cfg.MayGoBack = b.cfg.Program.MayGoBack
 	cfg.Progress.Note = b.progressNote()
 	b.add("catalogue's watchdog", b.freeStuckRiders)
 	return ledger.Open(cfg)

@@ -50,7 +50,7 @@ func startUpgrade(in *invocation) *cobra.Command {
 		Use:   "start FILE",
 		Short: "Have every box run a new program",
 		Long: "Have every box run the tidewater binary in FILE, if FILE.minisig is a signature by that box's --upgrade-key.\n" +
-			"Boxes change in waves. One that doesn't get ready goes back by itself, and that stops the upgrade.",
+			"Boxes change in waves. One that doesn't get ready, or soon crashes, goes back by itself, and that stops the upgrade.",
 		Example: "  minisign -Sm tidewater_0.4.1_linux_amd64\n  tidewater upgrade start tidewater_0.4.1_linux_amd64 --wave 5% --wait",
 		Args:    arguments(1, 1),
 	}

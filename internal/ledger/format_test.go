@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestAnUpgradeFromTheLastReleaseTakesWritesAndWaitsForASilentBoxUntilItIsFinished(t *testing.T) {
@@ -23,6 +24,26 @@ func TestAnUpgradeFromTheLastReleaseTakesWritesAndWaitsForASilentBoxUntilItIsFin
 		}
 		n.require(n.at(others[0]).FinishUpgrade(n.Context()))
 		n.start(loneHolder)
+		n.within(time.Minute, "the newest format begins", func() bool {
+			return n.each(n.all, func(r *run) bool { return r.Format() == catalog.NewestFormat })
+		})
+	})
+}
+
+func TestTheNewestFormatWaitsForABoxThatMayGoBackToItsFormerProgram(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		n.stopWithAQuota()
+		n.leaveAsUpgraded("", nil)
+		for _, box := range n.all {
+			n.leaveUnattested(box, true)
+		}
+		n.onTrial.Store(roster.Box(loneHolder), true)
+		n.start(n.all...)
+		time.Sleep(time.Minute)
+		if format := n.at(loneHolder).Format(); format != catalog.Format5 {
+			n.Errorf("format %d has begun, which would shut %s out if it went back", format, loneHolder)
+		}
+		n.onTrial.Delete(roster.Box(loneHolder))
 		n.within(time.Minute, "the newest format begins", func() bool {
 			return n.each(n.all, func(r *run) bool { return r.Format() == catalog.NewestFormat })
 		})

@@ -61,6 +61,8 @@ type network struct {
 	cramped sync.Map
 	// lagging has the boxes whose work waits for a processor, which in simulated time none does.
 	lagging sync.Map
+	// onTrial has the boxes that may go back to their former program.
+	onTrial sync.Map
 	// recovered has the boxes whose next start is the one that follows a forced recovery.
 	recovered sync.Map
 
@@ -185,6 +187,10 @@ func (n *network) config(box roster.Box) ledger.Config {
 	c.Cramped = func() bool {
 		_, cramped := n.cramped.Load(box)
 		return cramped
+	}
+	c.MayGoBack = func() bool {
+		_, may := n.onTrial.Load(box)
+		return may
 	}
 	c.Lag = func() time.Duration {
 		if _, lags := n.lagging.Load(box); lags {

@@ -20,7 +20,7 @@ const (
 	// While no wave can begin, the conductor asks every box after waitEvery, and waitEachEvery for each of them.
 	waitEvery     = 2 * time.Second
 	waitEachEvery = 8 * time.Millisecond
-	// waveTime allows for the program to cross a metered uplink, and for its trial.
+	// waveTime allows for the program to cross a metered uplink, and for its trial. It also bounds the wait for a wave to begin.
 	waveTime = 30 * time.Minute
 	// goneAfter is far longer than a restart.
 	goneAfter = time.Minute
@@ -46,8 +46,8 @@ type Conductor struct {
 	// These are of the order that has this ID. A successor counts the time anew.
 	id          string
 	waves       int
-	waveBegan   time.Time
-	silentSince map[roster.Box]time.Time
+	movedAt     time.Time // when a wave last began or ended
+	unwellSince map[roster.Box]time.Time
 }
 
 // Run conducts until ctx ends.
@@ -71,29 +71,37 @@ func (c *Conductor) Run(ctx context.Context) error {
 
 func (c *Conductor) step(ctx context.Context, o Order) Order {
 	if c.id != o.ID {
-		c.silentSince = map[roster.Box]time.Time{}
+		c.unwellSince = map[roster.Box]time.Time{}
 	}
 	if c.id != o.ID || c.waves != o.Waves {
 		c.id = o.ID
 		c.waves = o.Waves
-		c.waveBegan = time.Now()
+		c.movedAt = time.Now()
 	}
 	members := c.Ledger.Roster().Members()
 	isOutside := func(m roster.Member) bool { return !slices.Contains(o.Wave, m.Box) }
+	wave := c.Ask(ctx, slices.DeleteFunc(slices.Clone(members), isOutside))
+	if seen := o.Seeing(wave); seen.State == Stopped {
+		return seen
+	}
 	var changing []roster.Box
-	for _, b := range c.Ask(ctx, slices.DeleteFunc(slices.Clone(members), isOutside)) {
-		if failure := o.failureAt(b); failure != "" {
-			return o.stopped(failure)
-		}
+	for _, b := range wave {
 		if !o.isDoneAt(b) {
 			changing = append(changing, b.Name)
 		}
 	}
+	if len(changing) == 0 && len(o.Wave) > 0 {
+		c.movedAt = time.Now()
+	}
+	if len(changing) == 0 {
+		o = o.next(c.look(ctx, members, o.Program))
+	}
 	switch {
-	case len(changing) == 0:
-		return o.next(c.look(ctx, members))
-	case time.Since(c.waveBegan) > waveTime:
+	case time.Since(c.movedAt) <= waveTime:
+	case len(changing) > 0:
 		return o.stopped(fmt.Sprintf("these were not well on the new program within %v: %s", waveTime, diagnosis.List(changing, mostNamed)))
+	case o.State == Running && len(o.Wave) == 0:
+		return o.stopped(fmt.Sprintf("no wave could begin within %v: %s", waveTime, o.Note))
 	}
 	return o
 }
@@ -104,15 +112,19 @@ func (o Order) stopped(why string) Order {
 	return o
 }
 
-func (c *Conductor) look(ctx context.Context, members []roster.Member) view {
+// look never counts a box as gone while it answers from the new program, which may be what makes it unwell.
+func (c *Conductor) look(ctx context.Context, members []roster.Member, program string) view {
 	boxes := c.Ask(ctx, members)
 	for _, b := range boxes {
-		if b.Health != nil {
-			delete(c.silentSince, b.Name)
-		} else if c.silentSince[b.Name].IsZero() {
-			c.silentSince[b.Name] = time.Now()
+		if isWell(b) || runs(b, program) {
+			delete(c.unwellSince, b.Name)
+		} else if c.unwellSince[b.Name].IsZero() {
+			c.unwellSince[b.Name] = time.Now()
 		}
 	}
-	isLongGone := func(box roster.Box) bool { return time.Since(c.silentSince[box]) > goneAfter }
+	isLongGone := func(box roster.Box) bool {
+		since, isUnwell := c.unwellSince[box]
+		return isUnwell && time.Since(since) > goneAfter
+	}
 	return view{boxes: boxes, voters: c.Voters(), copysets: c.Ledger.Copysets(), isLongGone: isLongGone}
 }

@@ -78,7 +78,10 @@ func (f *Follower) Run(ctx context.Context) error {
 			f.Log.Info("the new program has passed its trial")
 		}
 	}
-	for sleep.Tick(ctx, pollEvery) {
+	for passed := time.Now(); sleep.Tick(ctx, pollEvery); {
+		if time.Since(passed) > launch.ProbationTime {
+			_ = f.Running.Settle() // the next poll tries again
+		}
 		o := f.due()
 		if o == nil {
 			continue
@@ -133,8 +136,13 @@ func (f *Follower) follow(ctx context.Context, o *Order) error {
 }
 
 // hasJustLostMate reports whether a site-mate has fallen silent, perhaps since the wave was chosen. Its riders may be coming here.
+// To a trusted box the other trusted ones are mates too, since the ledger may now need its vote.
 func (f *Follower) hasJustLostMate() bool {
-	return slices.ContainsFunc(f.Roster().In(f.Net.Self().Site), func(mate roster.Member) bool {
+	self := f.Net.Self()
+	return slices.ContainsFunc(f.Roster().Members(), func(mate roster.Member) bool {
+		if mate.Site != self.Site && !(mate.Trusted && self.Trusted) {
+			return false
+		}
 		link := f.Net.Link(mate.Box)
 		return link.Suspect && time.Since(link.Heard) < goneAfter
 	})

@@ -25,7 +25,7 @@ type view struct {
 	boxes    []diagnosis.Box
 	voters   []roster.Box
 	copysets []object.Copyset
-	// isLongGone reports whether a box has given no Health for so long that it is not merely restarting.
+	// isLongGone reports whether a box has been silent or unwell for so long that it is not merely restarting.
 	isLongGone func(roster.Box) bool
 }
 
@@ -34,20 +34,27 @@ func isWell(b diagnosis.Box) bool {
 	return h != nil && h.Ready && h.Fresh && (h.Upgrade == nil || !h.Upgrade.IsOnTrial)
 }
 
-func (o Order) isDoneAt(b diagnosis.Box) bool {
-	return isWell(b) && b.Health.Upgrade != nil && b.Health.Upgrade.Program == o.Program
+func runs(b diagnosis.Box, program string) bool {
+	return b.Health != nil && b.Health.Upgrade != nil && b.Health.Upgrade.Program == program
 }
 
-// failureAt says why a box has refused the order, or has gone back.
-func (o Order) failureAt(b diagnosis.Box) string {
-	if b.Health == nil || b.Health.Upgrade == nil || b.Health.Upgrade.FailedOrder != o.ID {
-		return ""
+func (o Order) isDoneAt(b diagnosis.Box) bool { return isWell(b) && runs(b, o.Program) }
+
+// Seeing is the order, stopped if any of some boxes has refused it or has gone back. A box may do that long after its wave, or the last.
+func (o Order) Seeing(boxes []diagnosis.Box) Order {
+	for _, b := range boxes {
+		if h := b.Health; o.State != Stopped && h != nil && h.Upgrade != nil && h.Upgrade.FailedOrder == o.ID && o.ID != "" {
+			return o.stopped(fmt.Sprintf("%s runs the program that it had: %.*s", b.Name, longestQuote, h.Upgrade.Failure))
+		}
 	}
-	return fmt.Sprintf("%s runs the program that it had: %.*s", b.Name, longestQuote, b.Health.Upgrade.Failure)
+	return o
 }
 
 // next is the order once its last wave is well: with another wave, or a reason to wait, or at its end.
 func (o Order) next(v view) Order {
+	if seen := o.Seeing(v.boxes); seen.State == Stopped {
+		return seen
+	}
 	var due []diagnosis.Box
 	var keyless, away, awaited []roster.Box
 	o.Upgraded = 0
@@ -57,7 +64,7 @@ func (o Order) next(v view) Order {
 		switch {
 		case b.Draining || h != nil && h.Upgrade != nil && o.Arch != "" && h.Upgrade.Arch != o.Arch:
 			continue
-		case h == nil && v.isLongGone(b.Name):
+		case !isWell(b) && v.isLongGone(b.Name):
 			away = append(away, b.Name)
 		case h != nil && h.Upgrade == nil:
 			keyless = append(keyless, b.Name)
@@ -105,7 +112,7 @@ func leftOut(keyless, away []roster.Box) (note string) {
 		note += "; "
 	}
 	if len(away) > 0 {
-		note += "these don't answer, or run 0.3.0: " + diagnosis.List(away, mostNamed)
+		note += "these don't answer, or aren't ready: " + diagnosis.List(away, mostNamed)
 	}
 	return note
 }
@@ -125,7 +132,7 @@ func (v view) choose(due []diagnosis.Box, most int) (wave []roster.Box) {
 	busySets := map[object.CopysetID]bool{}
 	isTrustedBusy := false
 	occupy := func(b diagnosis.Box) {
-		isLongGone := b.Health == nil && v.isLongGone(b.Name)
+		isLongGone := !isWell(b) && v.isLongGone(b.Name)
 		busySites[b.Site] = busySites[b.Site] || !isLongGone
 		isTrustedBusy = isTrustedBusy || b.Trusted && (!isLongGone || slices.Contains(v.voters, b.Name))
 		for _, set := range setsOf[b.Name] {

@@ -38,6 +38,7 @@ type Ledger interface {
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	Orders(sinceUnixMs int64) []catalog.Order
+	Format() catalog.Format
 	FinishUpgrade(context.Context) error
 	Vouch() error
 	Recovered() bool
@@ -112,11 +113,15 @@ func (fe *Frontend) status(r *http.Request) (any, error) {
 	for i, b := range boxes {
 		members[i] = Member{b, found.Boxes[b.Name]}
 	}
+	waves := upgrade.Current(fe.cfg.Ledger)
+	if waves != nil {
+		*waves = waves.Seeing(boxes)
+	}
 	return Status{
 		Findings:   found.Findings,
 		Expected:   found.Expected,
 		Rollout:    diagnosis.Versions(boxes),
-		Waves:      upgrade.Current(fe.cfg.Ledger),
+		Waves:      waves,
 		Upgrading:  state.Upgrading,
 		Fork:       state.Fork,
 		Box:        fe.cfg.Self.Box,

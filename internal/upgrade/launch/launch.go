@@ -19,6 +19,8 @@ import (
 const (
 	// TrialTime is how long a new program has to be well. It allows for a large catalogue on a slow disk.
 	TrialTime = 2 * time.Minute
+	// ProbationTime is how long after that its crash still takes the box back. A trial is over in seconds, before most chores have run once.
+	ProbationTime = 10 * time.Minute
 	// stopTime is how long a child has to end after SIGTERM. It is within the 40 s that systemd gives.
 	stopTime = 35 * time.Second
 	// A program that was launched finds its own Digest in programVariable. installedVariable has the path of the
@@ -99,14 +101,19 @@ func (l launcher) launch(ctx context.Context) (isOwnTurn bool, _ error) {
 			failure, ended = l.try(ctx, st)
 			st = l.adopt()
 			hasPassed := st.Current == tried.Trial
-			if ctx.Err() != nil || hasPassed && st.Trial == "" {
+			switch {
+			case ctx.Err() != nil:
+				return false, ended
+			case !hasPassed:
+			case st.Trial != "": // it has since asked for the next trial
+				continue
+			case st.IsOnProbation && ended != nil:
+				failure = "it ended soon after its trial: " + ended.Error()
+			default:
 				return false, ended
 			}
-			if hasPassed { // and has since asked for the next trial
-				continue
-			}
 		}
-		l.Log.Warn("the new program failed its trial, so the box goes back", "why", failure)
+		l.Log.Warn("the new program has failed, so the box goes back", "why", failure)
 		st = state{Installed: tried.Installed, Current: tried.Current, Order: tried.Order, Failure: failure}
 		if err := l.store.save(st); err != nil {
 			l.Log.Warn("can't record that", "err", err)
@@ -220,15 +227,37 @@ func (r *Running) Failure() (order, why string) {
 	return r.state.Order, r.state.Failure
 }
 
-// Pass ends this program's trial, if it is on one. The box does not go back after that. A nil Running is on none.
-func (r *Running) Pass() error {
+// MayGoBack reports whether this program is on trial or on probation. A nil Running is on neither.
+func (r *Running) MayGoBack() bool {
 	if r == nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.program != "" && (r.state.HasBegun || r.state.IsOnProbation)
+}
+
+// Pass ends this program's trial, if it is on one, and begins its probation.
+func (r *Running) Pass() error {
+	return r.change(func(st state) state {
+		if !st.HasBegun {
+			return st
+		}
+		return state{Installed: st.Installed, Current: r.program, IsOnProbation: true, Former: st.Current}
+	})
+}
+
+// Settle ends any trial or probation. The box does not go back after that.
+func (r *Running) Settle() error {
+	if !r.MayGoBack() {
 		return nil
 	}
-	if _, isOnTrial := r.Program(); !isOnTrial {
-		return nil
-	}
-	return r.change(func(st state) state { return state{Installed: st.Installed, Current: r.program} })
+	return r.change(func(st state) state {
+		if !st.HasBegun && !st.IsOnProbation { // a Switch has come first
+			return st
+		}
+		return state{Installed: st.Installed, Current: r.program}
+	})
 }
 
 // Keep saves a program for Switch. It refuses one with ErrUnsigned.

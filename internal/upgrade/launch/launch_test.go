@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -65,5 +66,52 @@ func TestAProgramThatIsInstalledTakesThePlaceOfAnUpgrades(t *testing.T) {
 	os.WriteFile(l.installed, []byte("a new package"), 0o600)
 	if after := l.adopt(); kept.Current != st.Trial || after != (state{}) {
 		t.Errorf("it was %+v, and then %+v", kept, after)
+	}
+}
+
+func TestTheBoxGoesBackFromACrashOnProbationAndFromNoOtherEnd(t *testing.T) {
+	for _, c := range []struct {
+		name, end             string
+		isSettled, wantIsBack bool
+	}{
+		{name: "a crash", end: "kill -KILL $$", wantIsBack: true},
+		{name: "an orderly end", end: "exit 0"},
+		{name: "a crash after its probation", end: "kill -KILL $$", isSettled: true},
+	} {
+		// The test does the child's part while the child waits at a pipe.
+		pipe := filepath.Join(t.TempDir(), "pipe")
+		if err := syscall.Mkfifo(pipe, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		l := onTrial(t, "read line <"+pipe+"; "+c.end)
+		l.TrialTime = time.Hour
+		program := l.adopt().Trial
+		go func() {
+			child, _ := os.OpenFile(pipe, os.O_WRONLY, 0)
+			defer child.Close()
+			running := Running{store: l.store, program: program, state: l.adopt()}
+			running.Pass()
+			if c.isSettled {
+				running.Settle()
+			}
+		}()
+		isBack, _ := l.launch(t.Context())
+		st, _ := l.store.load()
+		if isBack != c.wantIsBack || (st.Current == "") != c.wantIsBack || (st.Order == "order" && st.Failure != "") != c.wantIsBack {
+			t.Errorf("after %s, going back is %v, with %+v", c.name, isBack, st)
+		}
+	}
+}
+
+func TestTheFormerProgramIsKeptForAsLongAsTheBoxMayGoBackToIt(t *testing.T) {
+	s := store{dir: t.TempDir()}
+	os.WriteFile(s.pathOf("former"), nil, 0o600)
+	running := Running{store: s, program: "new", state: state{Current: "former", Trial: "new", HasBegun: true}}
+	for i, step := range []func() error{running.Pass, running.Settle} {
+		err := step()
+		_, missing := os.Stat(s.pathOf("former"))
+		if want := i == 0; err != nil || running.MayGoBack() != want || (missing == nil) != want {
+			t.Errorf("after step %d it is %+v: %v, %v", i, running.state, err, missing)
+		}
 	}
 }

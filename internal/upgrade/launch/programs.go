@@ -1,8 +1,8 @@
 // Package launch chooses which program a box runs: the one that is installed, or a signed one that an upgrade has brought.
 //
 // The installed program is never replaced, and every start goes through it. It runs a new program as its child, on trial,
-// and goes back to the one before unless the child says in time that it is well. So going back needs nothing of the
-// new program, or of systemd.
+// and goes back to the one before unless the child says in time that it is well, and then survives its probation.
+// So going back needs nothing of the new program, or of systemd.
 package launch
 
 import (
@@ -40,6 +40,9 @@ type state struct {
 	Trial    string `json:"trial,omitempty"`
 	HasBegun bool   `json:"has_begun,omitempty"`
 	Order    string `json:"order,omitempty"`
+	// IsOnProbation says that Current has passed so lately that a crash still takes the box back to Former.
+	IsOnProbation bool   `json:"on_probation,omitempty"`
+	Former        string `json:"former,omitempty"`
 	// Failure says why that upgrade's trial failed, if it did.
 	Failure string `json:"failure,omitempty"`
 }
@@ -94,7 +97,7 @@ func (s store) save(st state) error {
 	files, _ := os.ReadDir(s.dir) // the next save tries again
 	for _, file := range files {
 		name := strings.TrimSuffix(file.Name(), signatureSuffix)
-		if name != stateFile && name != st.Current && name != st.Trial {
+		if name != stateFile && name != st.Current && name != st.Trial && name != st.Former {
 			_ = os.Remove(filepath.Join(s.dir, file.Name()))
 		}
 	}
@@ -128,5 +131,6 @@ func (s store) runnable(digest string) (string, error) {
 	if !minisign.Verify(s.key, program, signature) {
 		return "", ErrUnsigned
 	}
-	return path, os.Chmod(path, 0o700)
+	_ = os.Chmod(path, 0o700) // on a file system that has turned read-only it has that mode already, or else the start says so
+	return path, nil
 }

@@ -3,6 +3,7 @@ package waves
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -220,4 +221,29 @@ func TestAProgramThatCrashesOrIsNotSignedStopsAtTheFirstWave(t *testing.T) {
 	if _, err := os.Stat(harm); err == nil {
 		t.Error("a program that was not signed has run")
 	}
+}
+
+func TestAProgramThatCrashesSoonAfterItsTrialIsTakenBackAndStatusSaysSo(t *testing.T) {
+	t.Parallel()
+	public, private := newKey(t)
+	n := &network{Network: harness.Start(t, 3, 2, "--trusted", "1"), t: t, key: private}
+	b := n.Box("s1-1")
+	b.Stop()
+	b.Argv = append(b.Argv, "--upgrade-key", public.String())
+	b.Start()
+	b.AwaitReady()
+	pidFile := t.TempDir() + "/pid"
+	said, _ := n.upgradeTo(fmt.Appendf(nil, "#!/bin/sh\necho $$ >%s\nexec %s \"$@\"\n", pidFile, harness.Binary(t)), private)
+	if !strings.Contains(said, "done: 1 of 6") {
+		t.Fatal("the box was not upgraded")
+	}
+	harness.Must(t, exec.Command("sh", "-c", "kill -KILL $(cat "+pidFile+")").Run())
+	n.awaitAllOn(nil)
+	harness.Within(t, patience, "status says so", func() error {
+		said, _ := harness.Run(t, "status", "--dir", n.Dir)
+		if !strings.Contains(said, "STOPPED") || !strings.Contains(said, "s1-1 runs the program that it had: it ended soon after its trial") {
+			return errors.New(said)
+		}
+		return nil
+	})
 }
