@@ -35,7 +35,7 @@ func createToken(in *invocation) *cobra.Command {
 	cmd.Flags().StringVar((*string)(&grant.Box), "maintains", "", "a box that an observer may also drain and check")
 	cmd.Flags().StringVar(&grant.Label, "label", "", "whom or what it is for")
 	var lifetime span
-	cmd.Flags().Var(&lifetime, "valid-for", "how long it lasts, with its S3 keys and its links, such as 12h or 90d (default: until it is revoked)")
+	cmd.Flags().Var(&lifetime, "valid-for", "how long it lasts, with its S3 keys and its links, such as 12h or 90d (default, and at most: as long as your own token)")
 	AllowEmpty(cmd, "label")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		order := admin.TokenOrder{Grant: grant}

@@ -65,7 +65,16 @@ func (k *Keyring) checkLive(g Grant) error {
 	return nil
 }
 
-// CreateFor is Create for a token that expires. The ledger must be in format 6, since earlier builds would take it for ever.
+// Within gives a grant that does not outlast another, such as its maker's. Otherwise an admin's expiry would end nothing.
+func (g Grant) Within(maker Grant) Grant {
+	if maker.ExpiresUnixMs != 0 && (g.ExpiresUnixMs == 0 || g.ExpiresUnixMs > maker.ExpiresUnixMs) {
+		g.ExpiresUnixMs = maker.ExpiresUnixMs
+	}
+	return g
+}
+
+// CreateFor is Create for a token that expires, after a lifetime or when g does if that is sooner.
+// The ledger must be in format 6, since earlier builds would take it for ever.
 func (k *Keyring) CreateFor(ctx context.Context, g Grant, lifetime time.Duration) (Keys, error) {
 	if lifetime < time.Second {
 		return Keys{}, object.Refuse(object.Malformed, "a token must last for a second at least")
@@ -73,8 +82,5 @@ func (k *Keyring) CreateFor(ctx context.Context, g Grant, lifetime time.Duration
 	if _, isCurrent := k.settings.Date(); !isCurrent {
 		return Keys{}, ErrUndated
 	}
-	g.ExpiresUnixMs = k.settings.Now().Add(lifetime).UnixMilli()
-	keys, err := k.Create(ctx, g)
-	keys.Expires = g.Expires().UTC()
-	return keys, err
+	return k.Create(ctx, g.Within(Grant{ExpiresUnixMs: k.settings.Now().Add(lifetime).UnixMilli()}))
 }

@@ -154,6 +154,7 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 	g.ID = "TW" + rand.Text()[:idRandomChars]
 	g.Revoked = false
 	keys := derive(k.secret, g.ID)
+	keys.Expires = g.Expires().UTC()
 	if err := k.save(ctx, entry{g, sha256.Sum256([]byte(keys.Token))}); err != nil {
 		return Keys{}, err
 	}

@@ -2,15 +2,19 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/ledger"
+	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
@@ -27,6 +31,10 @@ type stub struct {
 func (s *stub) Regained(context.Context) error { return s.lost }
 
 func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
+
+func (s *stub) Status() ledger.Status { return ledger.Status{} }
+
+func (s *stub) Format() catalog.Format { return catalog.Format5 }
 
 func (s *stub) Fresh(context.Context) bool { return s.fresh }
 
@@ -194,4 +202,28 @@ func TestAnOrderThatWaitsEndsWithItsClientOrItsToken(t *testing.T) {
 		}
 	}}
 	r.want(401, "PUT /v1/retention/maps", admin, "{}")
+}
+
+func TestATokenThatExpiresMakesNoneThatOutlastsIt(t *testing.T) {
+	r := newRig(t)
+	maker, err := r.cfg.Keyring.CreateFor(t.Context(), access.Grant{Role: access.Admin}, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for lifetime, endsSooner := range map[string]bool{"null": false, "7200000": false, "600000": true} {
+		var made access.Keys
+		json.Unmarshal([]byte(r.want(200, "POST /v1/tokens", maker.Token, `{"role": "admin", "valid_for_ms": `+lifetime+"}")), &made)
+		grant, err := r.cfg.Keyring.Bearer("Bearer " + made.Token)
+		ends := grant.Expires()
+		if err != nil || ends.IsZero() || !ends.Equal(made.Expires) || ends.After(maker.Expires) || ends.Before(maker.Expires) != endsSooner {
+			t.Errorf("for %s ms it ends at %v, and is said to at %v: %v", lifetime, ends, made.Expires, err)
+		}
+	}
+}
+
+func TestNoUpgradeIsOrderedWhileBoxesOfTheLastReleaseMayRun(t *testing.T) {
+	r := newRig(t)
+	if said := r.want(412, "PUT /v1/upgrade", r.tokenOf(access.Grant{Role: access.Admin}), "{}"); !strings.Contains(said, "0.3.0") {
+		t.Error(said)
+	}
 }

@@ -28,7 +28,7 @@ const (
 
 func (fe *Frontend) tokens(*http.Request) (any, error) { return fe.cfg.Keyring.Grants(), nil }
 
-// A TokenOrder makes a token. With no ValidForMs, that lasts until it is revoked.
+// A TokenOrder makes a token. That ends after any ValidForMs, and no later than its maker's.
 type TokenOrder struct {
 	access.Grant
 	ValidForMs *int64 `json:"valid_for_ms,omitempty"`
@@ -39,17 +39,22 @@ func (fe *Frontend) createToken(r *http.Request) (any, error) {
 	if err := decode(r, &order); err != nil {
 		return nil, err
 	}
+	maker, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
+	if err != nil {
+		return nil, err
+	}
+	grant := order.Within(maker)
 	switch {
 	case order.ExpiresUnixMs != 0:
 		return nil, object.Refuse(object.Malformed, "expiry goes by the ledger's time, so give valid_for_ms, and no date")
 	case order.ValidForMs == nil:
-		return fe.cfg.Keyring.Create(r.Context(), order.Grant)
+		return fe.cfg.Keyring.Create(r.Context(), grant)
 	case *order.ValidForMs <= 0 || *order.ValidForMs > math.MaxInt64/int64(time.Millisecond):
 		return nil, object.Refuse(object.Malformed, "a token can't last for %d ms; leave valid_for_ms out for one that never expires", *order.ValidForMs)
 	case fe.cfg.Ledger.Status().Upgrading:
 		return nil, object.Refuse(object.ConditionFailed, "no token can expire until the upgrade is over, since the earlier release would take it for ever; see: tidewater status")
 	}
-	return fe.cfg.Keyring.CreateFor(r.Context(), order.Grant, time.Duration(*order.ValidForMs)*time.Millisecond)
+	return fe.cfg.Keyring.CreateFor(r.Context(), grant, time.Duration(*order.ValidForMs)*time.Millisecond)
 }
 
 func (fe *Frontend) audit(r *http.Request) (any, error) {
