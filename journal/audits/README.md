@@ -29,3 +29,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [small-copies-snapshots-and-parking](small-copies-snapshots-and-parking.md): power cuts in mid-upgrade, syncs that fail, write-offs during a snapshot, and the order of writes in a long line
 - [stagings-and-large-versions](stagings-and-large-versions.md): parts whose holders die before the commit, origins that never end, and random histories of releases
 - [http3-late-boxes-and-rations](http3-late-boxes-and-rations.md): early data, slow riders at a stop, crowded late boxes, real loans, and the tests that changed since `321bb46c`
+- [the-fleet](the-fleet.md): upgrades that crash late or wait for ever, expiry with wrong clocks, a clean stop at a floating address, and four changed tests
