@@ -19,6 +19,7 @@ An independent check of watching, the audit trail, expiry, upgrades by one comma
 
 - **A newcomer's network,** with Debian's `minisign`. Each box ran as a plain user with the unit's three capabilities, no new privileges, and only its two directories writable.
   All four upgraded in 32 s. The floating address came back under the new program, as a child and after a restart. This stood in for systemd, which was not run.
+- **Thirty boxes under load,** after these changes: none of 43,654 reads failed, and 318 went on to a site-mate.
 - **A downgrade** to a signed 0.3.0, with and without the flag that it lacks, and **a kill in mid-trial** with a start in another boot: each stopped at wave 1, and the box came back.
 - **A dead ordinary box, and a dead voter of five:** the others were upgraded in under three minutes, and the dead one was named.
 - **Expiry,** with clocks a day ahead, a day behind and in 1970, in a cut, and after a reboot in that cut. A second after the end, a write, a private read, a link, a presigned S3 URL and the admin port were all refused.
