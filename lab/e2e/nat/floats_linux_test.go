@@ -1,6 +1,7 @@
 package nat
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -128,6 +129,21 @@ func TestFloatingAddressesOutliveTheirBoxesInACutAndAreOnOneBoxAfterAHeal(t *tes
 	rider.sh("ip addr add fd00::99/64 dev eth0 nodad; ip ntable change name arp_cache dev eth0 delay_probe 600000; ip ntable change name ndisc_cache dev eth0 delay_probe 600000")
 	menu := a.boxes[0].Publish("menus/today", []byte("soup"))
 	mustAllRead(t, a.mates, []harness.Object{menu})
+	// One read may leave the site's only copy on the box that is to be unplugged, and in a cut the others must then refuse.
+	var observer struct{ Token string }
+	made := harness.MustRun(t, "token", "create", "--role", "observer", "--json", "--admin-url", a.boxes[0].AdminURL, "--token", a.token)
+	harness.Must(t, json.Unmarshal([]byte(made), &observer))
+	for _, b := range a.mates {
+		b.Token = observer.Token
+		harness.Within(t, repairTime, "the box has a copy of its own", func() error {
+			harness.Must(t, b.Get(menu.Name).Is(menu))
+			copies, err := b.Copies(menu.Name)
+			if len(copies) == 0 {
+				return fmt.Errorf("%s has none: %v", b, err)
+			}
+			return nil
+		})
+	}
 	get := func(address, path string) string {
 		return rider.output("curl", "--silent", "--noproxy", "*", "--connect-timeout", "0.3", "--max-time", "5", "http://"+net.JoinHostPort(address, "8080")+path)
 	}
