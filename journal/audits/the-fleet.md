@@ -36,6 +36,11 @@ An independent check of watching, the audit trail, expiry, upgrades by one comma
 - With 200 ms of queue at a stopping box's own port, its kernel's answer to a probe came too late, and a site-mate took the address 2 s early.
 - hls.js was not played again.
 
+## A test that failed 7 runs of 24
+
+The real-box test of floating addresses cuts a site, unplugs a box, and reads at its successor. It had read the object once at each box, which often leaves one copy in the site.
+With that on the unplugged box, 503 is right. It now first reads until each box has a copy, with the same faults, limits and checks, and passed 24 runs of 24.
+
 ## The changed tests
 
 | test | as strict? |
