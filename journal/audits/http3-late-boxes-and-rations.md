@@ -20,6 +20,9 @@ The *jam* trial of [inheriting a wait](../inheriting-a-wait.md) was not repeated
 A private name with no proof, an escaped link or a second `Authorization` got 401, a name that is not offered 421, and a `Host` that differs a reset. A ticket from before its bucket became private was refused.
 A recorded PUT and DELETE, played to every box, changed nothing. Not tried on real boxes: a link's cookie, a late box, which gives early data no more than it gives any stranger, and a browser with UDP blocked.
 
+By the code, a client that ignores the box's probe stays in doubt, and a call that skips the first look gets an earlier fence: both only refuse. A cancel that is lost in a cut can be overtaken by the echo,
+which is the documented limit of a leaving that has not reached the box, as over TCP. A recorded hello, played from its own address, has only the box's Initial packets doubled.
+
 **Size and memory.** 270 MiB went up and came down whole over HTTP/3, as did ranges across parts. 3,000 idle connections took 61 KB each, and 2,000 unread answers on 500 connections another 80 MB.
 
 **A crowded late box,** real, 3,000 entries behind on 1.5 Mbit/s, had about 200 reads a second of 3,500 names. Meanwhile came two `rm --prefix` of 600, 30 erasures, a private bucket, a release of 1,500 files and its rollback.
@@ -59,3 +62,4 @@ With two sources on 20 kB/s between them, eight runs of each took 7 to 25 minute
 | The limits of size in three tests | One byte past the new limit. The upgrade's test has the old one. |
 | A puller for each 304, the dashboard, the catalogue's fuzzer, releases and rollbacks, the gate's kinds | As strict, or with more cases. |
 | The overload, roaming and strangers' tests, the harness, the power-loss listing, the preload and imports | Moved or extended, with the same verdicts. |
+| The strangers' test over HTTP/3, which is new | Its riders go by TCP after 300 ms, where its first draft waited 2 s. So it shows that browsers are served, and only that most answers come by HTTP/3. It promises nothing to a client with no TCP. |
