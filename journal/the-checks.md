@@ -47,5 +47,6 @@ So each package was repeated, on many threads and a real disk: on two threads an
 | `TestALeaderThatTakesMostUploads…`: a publish took 1.06 s | 4 of 80 | The product. A leader refuses a proposal from before the last change of seats, and a relief makes three. The writer asked again only at its next tick of 200 ms. Once unseated it heard nothing from Raft, and its poll had asked for no entries. Every run had a publish of 0.46 s or more. | It asks again when it hears of the change, and a refusal has a voter fetch the news. The slowest in 64 runs was 0.19 s, so the test's limit went from 1 s to 0.4. |
 | `TestOnlyAnOrderedSeries…`: over 3 batches a second | 2 of 40 | The test. It took a rate of 2.55 from 13 messages, of which challenges come in bunches. | It counts four times as long, against the same limit. |
 | `TestWhatCDNsAreFirstToldInA304IsKept` | 241 of 2,000 | The test. Its two cases shared a puller, which remembers a 304, and ran in a map's order. | Each has its own. |
+| `TestLostAndFoundHasAPut…`: a date 35 ms after its upload | once | The test. A leader's date is ahead by up to a round trip, by design. | A second passes after each upload, so the date of any later step still fails. |
 
 For the first two, the first guesses were wrong: that the receipt's entry was late, and that a beat followed its batch in an answer of its own. Each "fix" changed nothing, and a trace then showed the cause.

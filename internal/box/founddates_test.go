@@ -31,6 +31,8 @@ func TestLostAndFoundHasAPutAndADeploysFileEachWithTheDateOfItsUpload(t *testing
 	timed := func(page string, upload func()) {
 		began[page] = time.Now().Truncate(time.Millisecond)
 		upload()
+		// A leader's date is ahead by up to a round trip to the voters. Nothing else happens meanwhile.
+		time.Sleep(time.Second)
 		ended[page] = time.Now()
 	}
 	timed("deployed", func() { n.stagePage("deployed") })

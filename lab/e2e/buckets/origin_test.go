@@ -68,7 +68,7 @@ func (s *oldServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case key == "long":
 		raw("HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nmore than three", true)
 	case key == "huge":
-		raw("HTTP/1.1 200 OK\r\nContent-Length: 3000000000\r\n\r\n", false)
+		raw("HTTP/1.1 200 OK\r\nContent-Length: 70000000000\r\n\r\n", false)
 	case key == "silent":
 		raw("", false)
 	case key == "stalled":
