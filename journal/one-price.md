@@ -78,3 +78,17 @@ That one sum leaves near sites alone, guesses little where most reads miss, and 
 
 Guessing nothing while cut off or short of CPU stays in the box's budget. Those are not prices: the bytes can't be had then.
 A full disk still fetches up to 29 of 95 small objects that nobody reads, in one run of fifty, so that test keeps its looser bound. Asking for three chances in ten did not cure that, and cost up to 8% of the tail.
+
+## A fill over a long round trip
+
+`expect` filled 17 Mbit/s of a link of 100, at 52 ms. These are runs of `BenchmarkReadersDuringAFill`: 50 MB, to three boxes that serve 200 reads a second, on four cores of their own.
+
+| | Mbit/s | readers' p99, ms: calm; in the fill |
+| --- | --- | --- |
+| guesses may owe what the link has proved in a round trip, and not only 6 ms of it | 74, 74 | 67, 71; 97, 96 |
+| and they keep to three tenths of the link | 75, 75, 75 | 68, 69, 69; 92, 95, 101 |
+| a site-mate's refusal no longer counts as a request's turn on the uplink, and the share is a half again | 16, 20, 16 | 68, 68, 70; 66, 65, 67 |
+| and they go faster while their chunks meet no queue, kept | 33, 28 | 68, 68; 67, 67 |
+
+The window had hidden two faults. A fill asks a site-mate first, and so had never been paced at all. And the pace is a share of a speed that lone chunks put at a third of the truth.
+The rate includes a ramp of several seconds, and the wait for the last survey. A longer fill was not timed.

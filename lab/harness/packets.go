@@ -27,6 +27,7 @@ var packetLinks struct {
 	lossPct  float64
 	jitter   time.Duration
 	natShare float64
+	mbit     float64
 }
 
 // MainOnPackets is Main for tests that mean nothing on the stream relay. The flags are defaults, such as -nat=0.5.
@@ -44,6 +45,7 @@ func chooseLinks() {
 		return err
 	})
 	flag.Float64Var(&packetLinks.lossPct, "loss-pct", 0, "with -packets: the packets that each site's uplink loses, each way")
+	flag.Float64Var(&packetLinks.mbit, "uplink-mbit", 0, "with -packets: the speed of each site's uplink, each way (default: no cap)")
 	flag.DurationVar(&packetLinks.jitter, "jitter", 0, "with -packets: the most that each site's uplink adds to a round trip")
 	flag.Float64Var(&packetLinks.natShare, "nat", 0, "with -packets: the `share` of each network's sites to put behind NAT, which makes their boxes ordinary")
 	flag.Parse()
@@ -74,6 +76,7 @@ func (n *Network) startOnPackets(flags []string) {
 		defer close(started)
 		for i := range t.Sites {
 			t.Sites[i].Loss = packetLinks.lossPct / 100
+			t.Sites[i].UplinkMbit = packetLinks.mbit
 			t.Sites[i].Jitter = packetLinks.jitter
 		}
 		hosts, err = packets.Start(t, packetLinks.tcp, behindNAT...)

@@ -299,6 +299,8 @@ func (c *chooser) ask(j *job, from Source) {
 	} else if !from.Mate {
 		expected = from.Setup + c.uplink.expect(from, j.bytes(), c.now) + seconds(c.uplink.delay)
 		a.flight = c.uplink.asked(from, j.bytes(), c.now)
+		a.flight.isGuess = j.isGuess()
+		a.flight.hadBacklog = len(c.held) > 0
 		c.book(j, from)
 		c.wakeAt(c.now + reportGap)
 	}

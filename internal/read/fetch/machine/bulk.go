@@ -89,7 +89,7 @@ func (c *chooser) book(j *job, from Source) {
 	c.site.enter(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
 	wire := seconds(float64(j.bytes()) / c.uplink.speed)
 	if j.isGuess() {
-		c.site.charge(j.priority, wire*time.Duration(c.view.BoxesInSite()), c.now)
+		c.site.charge(j.priority, seconds(wire.Seconds()*float64(c.view.BoxesInSite())/c.uplink.guessGain()), c.now)
 		return
 	}
 	if j.priority.isPrefetch() {
@@ -141,7 +141,7 @@ func (p Priority) isPrefetch() bool { return p == Soon || p == Background }
 // so long. A prefetch joins next to none. No job gives way beyond its turn, so a site-mate that books too
 // much can delay it only that long.
 func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Duration {
-	if len(j.attempts) > 0 { // it has had its turn
+	if slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.usesUplink() }) { // it has had its turn
 		return 0
 	}
 	ahead := c.site.booked.queue(c.now+from.RTT, c.uplink.wire(j.bytes()))
@@ -246,7 +246,7 @@ func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
 	if last.job != j || len(j.waiters) == 0 || c.now-last.at >= choiceLife {
 		return false
 	}
-	_, inWindow := c.uplink.room(last.from, j.priority, queue, c.now)
+	_, inWindow := c.uplink.room(last.from, j, queue, c.now)
 	if !inWindow {
 		c.wakeAt(last.at + choiceLife) // in case a site-mate has it by now, and no other event comes
 	}
@@ -256,7 +256,7 @@ func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
 // hasRoom reports whether the uplink has room for a job now. If only time is lacking, it asks
 // to be woken.
 func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
-	wait, inWindow := c.uplink.room(from, j.priority, queue, c.now)
+	wait, inWindow := c.uplink.room(from, j, queue, c.now)
 	if inWindow && max(wait, c.siteWait(j, from, queue)) > 0 {
 		c.wakeAt(c.now + max(wait+queue-ownQueue/2, c.siteWait(j, from, ownQueue/2)))
 		return false
@@ -267,7 +267,7 @@ func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
 // hasPathRoom is hasRoom for the way from a source's site.
 func (c *chooser) hasPathRoom(j *job, from Source, queue time.Duration) bool {
 	isNearest := !slices.ContainsFunc(c.sources, func(s Source) bool { return s.usesUplink() && s.RTT < from.RTT })
-	wait, inWindow := c.uplink.pathRoom(from, j.priority, isNearest, queue, c.now)
+	wait, inWindow := c.uplink.pathRoom(from, j, isNearest, queue, c.now)
 	if inWindow && wait > 0 {
 		c.wakeAt(c.now + wait + queue - ownQueue/2)
 	}

@@ -155,3 +155,49 @@ func TestAReaderHurriesWhatWasOnlyWantedSoon(t *testing.T) {
 	s.after(4*ms).send("near", 10, bytesOf(10))
 	s.want("ann", Rest, 11).then("ask near for 11", "give guesser 10")
 }
+
+func TestGuessesTakeTheirShareOfTheLinkOverALongRoundTrip(t *testing.T) {
+	if used, _ := sharePipe(t, far, 100, guesser, Background, time.Minute/2); used < 0.75 {
+		t.Errorf("with no readers, four boxes used %.0f%% of the link", 100*used)
+	}
+	p := newPipe(t, 80*mbit, none, far)
+	p.who = guesser
+	p.fetch(Background, 100)
+	if used := 100 * object.ChunkBytes / p.speed / p.fetch(Background, 100).Seconds(); used < 0.75 {
+		t.Errorf("a box that had fetched only guesses used %.0f%% of it", 100*used)
+	}
+}
+
+func TestAFillBuildsLittleQueueOnALinkThatIsFarSlowerThanWasThought(t *testing.T) {
+	p := newPipe(t, 10*mbit, none, far)
+	p.who = guesser
+	p.fetch(Background, 100)
+	if worst, chunk := slices.Max(p.queues), seconds(object.ChunkBytes/p.speed); worst > 2*chunk {
+		t.Errorf("a chunk met a queue of %v, and takes %v itself", worst, chunk)
+	}
+}
+
+func TestAFillFindsTheRoomThatALoneChunksPaceHides(t *testing.T) {
+	p := newPipe(t, 80*mbit, func() time.Duration { return 30 * ms }, far)
+	for range 60 {
+		p.fetch(Start, 1)
+	}
+	p.uplink.speed = 20 * mbit
+	p.site.startsUntil = time.Hour
+	p.who = guesser
+	p.fetch(Background, 100)
+	p.queues = nil
+	used := 100 * object.ChunkBytes / p.speed / p.fetch(Background, 100).Seconds()
+	slices.Sort(p.queues)
+	if queue := p.queues[len(p.queues)*3/4]; used < 0.4 || queue > ownQueue {
+		t.Errorf("it used %.0f%% of the link, and a quarter of its chunks met a queue of %v", 100*used, queue)
+	}
+}
+
+func TestAGuessThatASiteMateHasRefusedStillWaitsForItsShareOfTheLink(t *testing.T) {
+	s := play(t, lead, far)
+	s.site.paidAt[Background] = s.now + time.Second
+	s.want(guesser, Background, 0).then("ask lead for 0")
+	s.refuse("lead", 0, Absent).then()
+	s.after(time.Second).then("ask far for 0")
+}

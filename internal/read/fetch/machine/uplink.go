@@ -121,8 +121,9 @@ type uplink struct {
 	// the mean on an idle path in round trips, since that is what slow start and losses cost.
 	delay, trips float64
 	// load is the share of the window that is in use, and flights the requests that use it.
-	load    float64
-	flights int
+	load     float64
+	flights  int
+	headroom headroom
 	// booked has this box's own requests.
 	booked timetable
 	// isLimited says that speed is an operator's limit, so that an answer which comes early frees no time.
@@ -158,6 +159,8 @@ type flight struct {
 	share     float64
 	// alone is whether no more than a chunk was on its way before it, and first whether nothing was from that site.
 	alone, first bool
+	// isGuess is whether it was one, and hadBacklog whether more were then held back.
+	isGuess, hadBacklog bool
 }
 
 func newUplink() uplink {
@@ -175,6 +178,16 @@ func (m *Machine) Busy() bool {
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 
 func (u *uplink) window(s Source) (seconds float64) { return s.RTT.Seconds() + u.lone + u.widened }
+
+// allowance is the bytes that guesses may have on their way, so that their share of the link doesn't shrink with the round trip.
+// It goes by a speed that has been proved, since an estimate may be far too high, and its room for a queue lets more be proved.
+// A floor copy that is only being moved has none.
+func (u *uplink) allowance(j *job, s Source, proved float64) float64 {
+	if !j.isGuess() {
+		return 0
+	}
+	return proved * ((s.RTT + ownQueue).Seconds() + u.lone)
+}
 
 // path takes a site of which there is no news to be as fast as any.
 func (u *uplink) path(site roster.Site, now time.Duration) *path {
@@ -206,9 +219,10 @@ func (u *uplink) wire(bytes int) time.Duration {
 }
 
 // room is how long until a request to a source would find no more than queue ahead of it on the uplink.
-// It is false if it must wait for an answer. What nobody is waiting for takes little of even an idle link.
-func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time.Duration, ok bool) {
-	if p == Background && u.flights > 0 && u.wire(u.owed) >= queue {
+// It is false if it must wait for an answer. What nobody is waiting for may owe only that, and its allowance.
+func (u *uplink) room(s Source, j *job, queue, now time.Duration) (wait time.Duration, ok bool) {
+	allowed := u.allowance(j, s, max(u.proved, u.path(s.Site, now).proved))
+	if j.priority == Background && u.flights > 0 && u.wire(u.owed-int(allowed)) >= queue {
 		return 0, false
 	}
 	wait = u.booked.queue(now+s.RTT, 0) - queue
@@ -217,15 +231,15 @@ func (u *uplink) room(s Source, p Priority, queue, now time.Duration) (wait time
 }
 
 // pathRoom is room for the way from a source's site.
-func (u *uplink) pathRoom(s Source, priority Priority, isNearest bool, queue, now time.Duration) (wait time.Duration, ok bool) {
+func (u *uplink) pathRoom(s Source, j *job, isNearest bool, queue, now time.Duration) (wait time.Duration, ok bool) {
 	p := u.path(s.Site, now)
 	window := (u.window(s) + (pathGain-1)*s.RTT.Seconds()) * p.speed
 	if !isNearest {
 		window = min(window, provedGain*p.proved*u.window(s))
 	}
 	window = max(window, 2*object.ChunkBytes)
-	if priority == Background {
-		window = ownQueue.Seconds() * p.speed
+	if j.priority == Background {
+		window = ownQueue.Seconds()*p.speed + u.allowance(j, s, p.proved)
 	}
 	return p.free - now - queue, float64(p.owed) < window
 }
@@ -288,6 +302,9 @@ func (u *uplink) arrived(f flight, took, now time.Duration) {
 		trips := min(u.delay/rtt, 1/weight) // a pause of either box must not count for more than a round trip
 		u.trips += (trips - u.trips) * weight
 		p.excess += (trips - u.trips - p.excess) * weight
+	}
+	if f.isGuess && f.bytes > object.ChunkBytes/2 {
+		u.headroom.note(seconds(beyond-u.lone), f.hadBacklog)
 	}
 	if f.bytes > object.ChunkBytes/2 {
 		u.resize(f, max(0, beyond-wire(f.bytes)), rtt, now-took, now)

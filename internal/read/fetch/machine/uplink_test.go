@@ -15,6 +15,7 @@ const mbit = 1e6 / 8
 // A pipe is a first-in, first-out link, through which a script's requests are answered.
 type pipe struct {
 	*script
+	who   string
 	speed float64
 	// hardship is a delay that has nothing to do with what the box has asked for.
 	hardship func() time.Duration
@@ -30,14 +31,14 @@ type answer struct {
 }
 
 func newPipe(t *testing.T, speed float64, hardship func() time.Duration, sources ...Source) *pipe {
-	return &pipe{script: play(t, sources...), speed: speed, hardship: hardship, asked: map[roster.Box]int{}}
+	return &pipe{script: play(t, sources...), who: "ann", speed: speed, hardship: hardship, asked: map[roster.Box]int{}}
 }
 
 // fetch returns how long some chunks took.
 func (p *pipe) fetch(priority Priority, chunks int) time.Duration {
 	began := p.now
 	for chunk := range chunks {
-		p.want("ann", priority, chunk)
+		p.want(p.who, priority, chunk)
 	}
 	for {
 		e := p.Flush(p.now)
