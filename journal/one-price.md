@@ -64,6 +64,22 @@ That one sum leaves near sites alone, guesses little where most reads miss, and 
 
 `evening` loses because its near misses, of about 5 ms, are no longer guessed at. Beginning the steps one lower won half of that back, for 3 to 5% more bytes on five workloads. The warm `longtail` trades along the curve.
 
+## Real processes
+
+By HTTP/2 on packet links, from cold, on eight cores each of a quiet 32-core machine. The builds took turns, on seeds 1 to 3. No read failed. The constants were chosen in the model, on seed 1 of each.
+The new build also has [the fill's change](#a-fill-over-a-long-round-trip), and a few unrelated ones. nginx's figures are from [the first playings](unseen-workloads.md).
+
+| | before: p99, ms | MB | now: p99 | MB | read | over nginx's: p99 | bytes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `homeward` | 22.2, 19.7, 24.5 | 1,144, 1,165, 1,100 | 15.0, 14.6, 14.7 | 979, 1,074, 966 | 26% | 0.41, 0.39, 0.39 | 1.37, 1.36, 1.40 |
+| `festival` | 28.0, 23.8, 21.9 | 1,121, 1,122, 1,137 | 23.8, 20.2, 19.1 | 955, 997, 961 | 25% | 0.59, 0.50, 0.49 | 1.22, 1.28, 1.32 |
+| `evening` | 9.8, 7.9, 8.3 | 996, 982, 1,045 | 9.6, 8.5, 9.4 | 1,000, 906, 967 | 42% | 0.19, 0.18, 0.20 | 1.04, 0.99, 0.97 |
+| `transit` | 27.4, 32.0, 14.9 | 1,334, 1,242, 1,125 | 26.5, 28.5, 15.0 | 1,343, 1,254, 1,157 | 61% | not run | |
+| `rush`, with an earlier form | 17.7, 16.0, 13.9 | 1,753, 1,643, 1,664 | 15.0, 15.4, 12.2 | 1,496, 1,415, 1,417 | 33% | not run | |
+
+`evening` is up to 14% worse at p99, and better at p99.9: 28 to 31 ms, for 34 to 38. The warm workloads and `match-night` were compared only in the model.
+In CI's growth check a cut-off reader's work grew 1.27 times, and a calm box among 1,000 sent 21.5 messages a second.
+
 ## What failed
 
 - **Only raising the line of what is slow,** to 2% of reads. It moved along the same curve as a higher price did.
