@@ -24,9 +24,22 @@ An independent check, by a model that wrote none of them.
 - Deploys of 700 files and rollbacks by both builds' commands: beside `3984dbec`, after going back to it, and after the upgrade. The catalogues were equal.
 - With every copy of its early parts deleted, a `PUT` now gets 503 and leaves nothing.
 - The uploader's death: its parts were erased, or went to `lost+found` if it led. Eight `PUT`s at once through a holder's death.
+- A release of 4,000 files with `expect`, a cut, a paused box, an S3 listing, and a rollback beside a drain. A token for another bucket could not list uploads, abort or delete.
+
+## At full size
+
+One run each, after the mends, on tmpfs and 24 shared cores at a load of about 40. The boxes of the 4 GB runs had disks of 2 GB.
+
+| run | result |
+| --- | --- |
+| 4 GB by `put`, and by `aws s3 cp`, with a holder killed at the start | 69 and 47 s. No box passed 186 MB. Seeks: 4.8 and 4.0 ms at the median, beside 5.0 and 3.8 in files of 50 MB. |
+| The same, with a holder of 1 GB killed at 95% | Both succeeded, 19 and 24 s after the kill. |
+| 200,000 tiles | Deployed in 70 s, and one redeployed in 16 s, where 10 is the aim. The slowest hit took 76 ms, where 50 is the aim. |
+
+Not tried: a million files, and a restore from images on real boxes.
 
 ## Not mended
 
-Four rows are in [the known issues](../../docs/known-issues.md). To make sure of every part in a cut would cost each seek up to 4,096 searches, when boxes can least afford it.
+Five rows are in [the known issues](../../docs/known-issues.md). To make sure of every part in a cut would cost each seek up to 4,096 searches, when boxes can least afford it.
 
 By reading only: a multipart upload's notes name its parts by number, name and size. After a restore from images, another upload of that name could have such a number.
