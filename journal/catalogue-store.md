@@ -77,3 +77,7 @@ denies no name, and marks its answers stale. In a network that began before form
 Every box keeps the whole catalogue, in a store of its own (`internal/ledger/tables`).
 The ledger's entries alone decide its layout, so boxes that have applied the same entries have the same *pages*, and the store is its own snapshot.
 A checkpoint's *manifest* lists the pages' hashes, and a trusted box signs it. Readers wait for no change.
+
+### Limits
+
+Scattered erasures make a merge rewrite most of the catalogue, whenever a fifth of it has been replaced. A box that was away just then fetches most of it.

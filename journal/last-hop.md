@@ -68,3 +68,9 @@ CPU for a read over HTTP/2 on two cores, over that of nginx 1.31 with a current 
 
 The aim was 0.8, and is missed. Over 19,900 names, in their first 6 s, it was 1.22. In the last column, Go's AES-GCM is 26%, the kernel 27%, and copies 13%, of which the first, 8%, loads the chunk from memory and can't be saved.
 A record layer of our own would save the other 5%. Only AES with the VAES instructions, which Go lacks, would save another 13%.
+
+## The details, as built in 0.4.0
+
+### Riders' sockets
+
+A radio loses packets at random, so a box asks for BBR, unless the client is under 0.5 ms away. It keeps the kernel's queue short, so a small answer can pass a download.

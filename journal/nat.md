@@ -78,3 +78,7 @@ A port that is bound to one address, as by `--peer-listen 10.0.0.2:7400`, can't 
 - Two hidden sites can't reach each other if a cut leaves them no box that can be dialled.
 
 A NAT relay takes at most 2,048 hidden boxes and 4,096 splices. Spliced bytes cross the NAT relay's uplink twice.
+
+A box asks other sites to dial it. If two fail, it lists itself as **hidden**. It then stays connected to two **NAT relays**: the nearest boxes that can be dialled, in two sites, and last of all those on thin or metered uplinks.
+
+Another site asks a NAT relay, which summons the box to dial the asker. If the asker is hidden too, the box dials the NAT relay, which **splices** the two sockets. A splice has no [lanes](../docs/design/mesh.md#lanes).

@@ -108,3 +108,15 @@ A full disk still fetches up to 29 of 95 small objects that nobody reads, in one
 
 The window had hidden two faults. A fill asks a site-mate first, and so had never been paced at all. And the pace is a share of a speed that lone chunks put at a third of the truth.
 The rate includes a ramp of several seconds, and the wait for the last survey. A longer fill was not timed.
+
+## The details, as built in 0.4.0
+
+A wait costs about 1 if it leaves the site, and next to nothing otherwise.
+Bytes have a price too, which is higher on a thin uplink. A copy's *worth* is its expected rate of reads, times what each would cost without
+it, over its size. That cost depends on the next nearest copy, which spreads the copies out. So only hot pieces have a second copy in a site,
+neighbours hold different parts of the long tail, and a full disk keeps the starts of many objects.
+
+A guess gains only as far as it shortens the slowest few reads in a hundred, so sites that are far from a copy guess most.
+All guesses pay one price for the bytes that they may waste. It climbs steeply once neighbours have left unread a third of what their reads needed, and 9 MB a box.
+
+A read's first 256,000 bytes are asked for at once. The rest waits for room on both sites' uplinks, and guesses keep to half of the link unless they meet no queue.

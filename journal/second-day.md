@@ -177,3 +177,12 @@ gave up: [the shortcut past the lead](fetch-machine.md#what-went), and floors th
 
 On `dev --empty --sites 6`, at default settings, one box read a 300 kB object twice a second. A floor copy reached its
 site after 12.7 minutes. It stayed while another site read it for five minutes instead (one run).
+
+## The details, as built in 0.4.0
+
+A piece's expected rate of reads begins as its count over its lifetime, and is corrected by what became of pieces like it, and of names beside it.
+What is learned outlasts a restart, and is averaged with neighbours'.
+
+A new version inherits the old one's counts, and a new name its siblings'. A reader of one range is expected to want the next.
+A box also learns how the numbers in names change from one read to the next, as with tiles and segments, and prefetches those that are a usual step away.
+They may be decimal or lower-case hexadecimal, or a quadkey or geohash.
