@@ -138,9 +138,9 @@ func ls(in *invocation) *cobra.Command {
 
 func rm(in *invocation) *cobra.Command {
 	var version uint64
-	cmd := &cobra.Command{Use: "rm BUCKET/KEY", Short: "Delete a name, or release one version for good", Args: arguments(1, 1)}
+	cmd := &cobra.Command{Use: "rm BUCKET/KEY", Short: "Delete a name, or erase one version for good", Args: arguments(1, 1)}
 	cmd.Long = cmd.Short + ".\nAn object from the bucket's origin stays deleted until a purge covers it. To have it fetched anew, use purge alone."
-	cmd.Flags().Uint64Var(&version, "version", 0, "release this version, which frees its disk and can't be undone")
+	cmd.Flags().Uint64Var(&version, "version", 0, "erase this version, which frees its disk and can't be undone")
 	isPrefix := cmd.Flags().Bool("prefix", false, "delete every name that begins with the argument, and say how many")
 	erases := cmd.Flags().Bool("erase", false, "with --prefix lost+found/, erase those files, which can't be undone")
 	cmd.MarkFlagsMutuallyExclusive("version", "prefix")
