@@ -60,6 +60,30 @@ Now only a large chunk shows that, small objects pass while any chunk is prompt,
 
 A burst that comes all at once is still asked for whole, since nothing has yet shown the queue.
 
+## What 2,000 boxes then showed
+
+`e8c0ba77` has all of this but the longer wait for polls, and the roll call. Its run had half the boxes and reads, on machines that were 47% busy and not 63%, and none saturated.
+Fewer guesses came between the runs too. **So these are not the gains of any one change.**
+
+| on machines where under 30% of the time a task waited | 4,000, before | 2,000, after |
+| --- | --: | --: |
+| a small read from another site, at the peak: p90, p99, ms | 103, 1,234 | 73, 166 |
+| the same of a version under 1 s old, on slightly more machines: the median, ms | 250 to 405 | about 50 |
+| surveys that a trusted holder sends and answers in a calm second, on any machine | 270, among 96 | 42, among 38 |
+
+**The calm p99 of 205 ms.** Two thirds of the slowest hundredth were on the 12 busiest of 62 machines, where even a hit waits for a core. A fifth were far reads at sites of 25 or 50 Mbit/s.
+The median machine had 122 ms. One read in eight took over 25 ms, and 9% left their site, so no change to the transport reaches the aim: placement must.
+
+**The failures.** Nine tenths were at sites whose boxes were all given a twentieth of their time. Of 28 such sites, 21 failed 1% or less, nearly all with a median under 300 ms.
+Four failed 57 to 92%, by timing out, and three more waited 12 to 20 s. Their reads a box were no higher than the others', and why they tipped was not found. The gate refused 2,536 tries in the whole run.
+Most of the rest were connections refused at the moment of a restart.
+
+**The publishes' p99 of 7.9 s** is that same minute's, and was 1.2 s before it. Healthy publishers had two kinds of wait, about 0.3 s or several, and the long ones ended together.
+18 of the 38 trusted holders were in one starved site. **The cause is neither traced nor mended.**
+A guess: a publisher with no room asks one holder at a time for the first kept copy, and if it asks each seldom it has no current word that one is late.
+
+**Spreading costs messages.** Refusals of chunks rose from 1.5 a second to 4.4, and 7.7 when calm, each with a further request. Probably most are guesses that were pointed elsewhere.
+
 ## The lab
 
 The preload's last 200 s were one machine that had lost 56% of its time. What is left after three minutes now goes through other machines.
