@@ -48,5 +48,6 @@ So each package was repeated, on many threads and a real disk: on two threads an
 | `TestOnlyAnOrderedSeries…`: over 3 batches a second | 2 of 40 | The test. It took a rate of 2.55 from 13 messages, of which challenges come in bunches. | It counts four times as long, against the same limit. |
 | `TestWhatCDNsAreFirstToldInA304IsKept` | 241 of 2,000 | The test. Its two cases shared a puller, which remembers a 304, and ran in a map's order. | Each has its own. |
 | `TestLostAndFoundHasAPut…`: a date 35 ms after its upload | once | The test. A leader's date is ahead by up to a round trip, by design. | A second passes after each upload, so the date of any later step still fails. |
+| `TestABoxWhoseVolumeIsAway…`: it made `data/log` | 1 of 2, on a busy machine | The product. The box's own log was saved by its path, 5 s after a line, and so into the folder that stood in for the volume. A quick run ended before that. | It checks its anchor first, as the other files do. A new test needs no wait to see it. |
 
 For the first two, the first guesses were wrong: that the receipt's entry was late, and that a beat followed its batch in an answer of its own. Each "fix" changed nothing, and a trace then showed the cause.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/durable"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -27,6 +28,7 @@ const (
 type Book struct {
 	changed chan struct{}
 	path    string
+	anchor  durable.Anchor
 
 	mu   sync.Mutex
 	text []byte
@@ -77,6 +79,7 @@ func (b *Book) Keep(path string) {
 	defer b.mu.Unlock()
 	b.text = trimmed(append(earlier[:bytes.LastIndexByte(earlier, '\n')+1], b.text...))
 	b.path = path
+	b.anchor = durable.AnchorOf(path)
 }
 
 // Run saves new lines until ctx ends, and then the last.
@@ -100,7 +103,7 @@ func (b *Book) save() {
 	b.mu.Lock()
 	text := b.text // which is only ever added to
 	b.mu.Unlock()
-	if os.WriteFile(b.path+".new", text, 0o600) == nil {
+	if b.anchor.Check() == nil && os.WriteFile(b.path+".new", text, 0o600) == nil {
 		_ = os.Rename(b.path+".new", b.path)
 	}
 }

@@ -2,8 +2,10 @@ package logbook
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -60,6 +62,27 @@ func TestTheEndOfALogOutlastsARestart(t *testing.T) {
 			t.Errorf("the last minute is %.200q", recent)
 		}
 	})
+}
+
+func TestALogIsNotSavedInAFolderThatStandsInForItsVolume(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	book, log := newBook()
+	book.Keep(filepath.Join(dir, "log"))
+	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	log.Warn("away")
+	book.save()
+	if err := errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)); err != nil {
+		t.Fatalf("the stand-in is not empty: %v", err)
+	}
+	book.save()
+	if text, err := os.ReadFile(filepath.Join(dir, "log")); !strings.HasSuffix(string(text), "msg=away\n") {
+		t.Errorf("once the volume was back it saved %q: %v", text, err)
+	}
 }
 
 func TestAThiefReadsNoLogAndSendsOnlyBoundedPlainText(t *testing.T) {
