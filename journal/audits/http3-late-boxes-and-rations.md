@@ -63,3 +63,8 @@ With two sources on 20 kB/s between them, eight runs of each took 7 to 25 minute
 | A puller for each 304, the dashboard, the catalogue's fuzzer, releases and rollbacks, the gate's kinds | As strict, or with more cases. |
 | The overload, roaming and strangers' tests, the harness, the power-loss listing, the preload and imports | Moved or extended, with the same verdicts. |
 | The strangers' test over HTTP/3, which is new | Its riders go by TCP after 300 ms, where its first draft waited 2 s. So it shows that browsers are served, and only that most answers come by HTTP/3. It promises nothing to a client with no TCP. |
+| `TestAThinLinkIsSpent…` lists before it considers. | The same verdict, on the same candidates. |
+| The dates of lost+found allow a second more. | A date may be a second later than before. The two uploads' spans are still apart, and before the recovery, so a date from the wrong event fails as it did. |
+| An origin's huge answer is 70 GB. | Past the new limit, as 3 GB was past the old. |
+| The test of floating addresses gives each box a copy first. | The same verdicts. It had needed the site's only copy to be on a box that stays, which nothing promises. |
+| A run on many machines goes on though a box has not settled. | **Looser,** on purpose, and left: that no longer ends the run, and is only printed. No read is excused by it, and one machine's runs still end. |
