@@ -62,7 +62,7 @@ A burst that comes all at once is still asked for whole, since nothing has yet s
 
 ## What 2,000 boxes then showed
 
-`e8c0ba77` has all of this but the longer wait for polls, and the roll call. Its run had half the boxes and reads, on machines that were 47% busy and not 63%, and none saturated.
+`ddccbaa5` has all of this but the longer wait for polls, and the roll call. Its run had half the boxes and reads, on machines that were 47% busy and not 63%, and none saturated.
 Fewer guesses came between the runs too. **So these are not the gains of any one change.**
 
 | on machines where under 30% of the time a task waited | 4,000, before | 2,000, after |

@@ -71,6 +71,38 @@ In the new build's slowest 1%, nearly all reads are a first read anywhere (124 t
 and little of it is read: `scent` 241 to 295 MB, of which 10 to 18%, and `listing` 240 to 264 MB, of which 15 to 19%. `next_range`, `order` and `step` have 36 to 60% read.
 These workloads may now be tuned on, so later runs of them are no first playings.
 
+## A foggy evening and an auction
+
+[`fog.py`](../lab/workloads/fog.py) and [`auction.py`](../lab/workloads/auction.py) each have 22 boxes, and 39,000 to 50,000 scored reads after 35 s of warmup. Nobody but their authors had read them before they were played,
+and these are all the runs. The method is the same, with the lab of `db4c40c9`. nginx's p99 in the old build's turns was within 1% of that given.
+
+| the fog, seeds 1, 2, 3 | `db4c40c9` | `3984dbec` | nginx |
+| --- | --- | --- | --- |
+| live p99, ms | 10.6, 10.3, 10.9 | 10.6, 10.1, 10.3 | 34.3, 39.2, 37.6 |
+| live p99.9 | 38.5, 39.8, 43.7 | 42.7, 38.9, 41.7 | 74.2, 71.7, 64.6 |
+| p99 to a large read's last byte | 58, 62, 54 | 52, 56, 52 | 140, 138, 119 |
+| a publish's p99 | 243, 240, 265 | 391, 284, 243 | 54, 52, 46 |
+| MB between sites | 1,388, 1,306, 1,440 | 1,596, 1,476, 1,619 | 1,314, 1,272, 1,391 |
+| MB fetched ahead | 858, 831, 888 | 1,268, 1,230, 1,323 | |
+| of those, read, % | 48, 47, 48 | 43, 42, 44 | |
+| CPU, s | 81, 80, 85 | 111, 99, 104 | 45, 45, 47 |
+
+| the auction | `db4c40c9` | `3984dbec` | nginx |
+| --- | --- | --- | --- |
+| live p99, ms | 12.3, 13.4, 13.7 | 12.2, 10.8, 12.2 | 48.8, 49.4, 49.5 |
+| live p99.9 | 48.5, 43.7, 43.8 | 46.2, 44.3, 46.5 | 72.6, 70.2, 72.3 |
+| p99 to a large read's last byte | 67, 72, 69 | 65, 63, 66 | 213, 186, 198 |
+| a publish's p99 | 333, 433, 489 | 411, 446, 418 | 104, 101, 117 |
+| MB between sites | 1,367, 1,484, 1,465 | 1,593, 1,707, 1,716 | 1,047, 1,111, 1,147 |
+| MB fetched ahead | 864, 906, 937 | 1,118, 1,183, 1,163 | |
+| of those, read, % | 45, 44, 46 | 37, 38, 39 | |
+| CPU, s | 76, 76, 81 | 100, 94, 100 | 40, 40, 41 |
+
+No read or publish failed, no promise was broken, and the lab was a bottleneck in no run.
+
+**The p99 of 0.25 to 0.31 of nginx's is these workloads' doing, and no gain:** the last release has 0.22 to 0.31 on them. The new build waits 0 to 24% longer than it, on 11 to 15% fewer bytes and 18 to 27% less CPU.
+Three aims were missed: the bytes in two runs, and the share read and the CPU in all. `scent` and `listing` are again over half of what comes ahead, and 22 to 32% of theirs is read.
+
 ## Two that are not in this repository
 
 An independent check played them with `3984dbec`, on three seeds each. No later build's runs of them are recorded here.

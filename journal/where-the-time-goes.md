@@ -119,3 +119,31 @@ So: **with the same workload on as many machines, do starved boxes now serve the
 still marked its answers stale. The lab took that for a failure to start, and called the run off. It now says so, and goes on. The other machines had joined in about a minute, and the preload took under 230 s where it had taken 395.
 
 What was left would not pay for 4,000 again. So the same question goes to 2,000 boxes on 62 machines, with half of the reads, objects and publishers, and as many publishes. That still has hundreds of sites, and relays.
+
+## The third table: 2,000 boxes of `ddccbaa5`
+
+**Most starved boxes now serve their reads, and no machine saturated. The waits are still eight times the aim.** It is one run, which took 98 core-hours. [Its output](runs/2000-ddccbaa5.txt) has more.
+The machines were 47% busy and lost 14% of their time, and the lab's links ran 33 ms late at p99, so it called itself a bottleneck. With half of the boxes on less busy machines, **it can't be set against the runs above.**
+
+| | measured | aim |
+| --- | --: | --: |
+| reads that failed with a box and a copy in reach | **0.23%** | 0.01% |
+| the same, before any box is starved | about 1,700 of 6.3 million, nearly all at a restart | |
+| live p99 when calm, and the median, ms | **205**, 4.7 | 25 |
+| in the worst 5 s of the cut, and just after the heal | **447, 2,425** | 150, 500 |
+| at the sites that are never starved, while others are | 295 | twice calm: 406 |
+| publishes that failed, of 16,741, and their p99, s | 238, **7.9** | 1 |
+| an ordinary box when calm: messages a second | **107** | 60 |
+| handshakes | 0.17 | 0.2 |
+| share of a core | **5.5%** | 3% |
+| the median box, and the largest, MB | 96, **329** | 150 |
+| GB fetched ahead, and the share read | 52, **21%** | half |
+| times that the lead moved | 1, as its box was killed | 1 |
+
+Measured from outside in the cut, the median machine used 52% of its CPU and the busiest 71%, and 26% and 37% of their memory.
+
+**The checker found promise 4 broken 13,781 times.** The twenty that it printed are reads that timed out at one starved site. Probes after the heal, and in the starved minute, were not everywhere in 10 s.
+It found no wrong byte, no client going backwards and no floor broken. [What the waits and failures were](inheriting-a-wait.md#what-2000-boxes-then-showed) is traced in part.
+
+**The wrong guess was that one price would cut what is guessed at this size.** Each box fetched 26 MB ahead, where it had fetched 22, and chunks are still over half of its messages.
+`sibling` is now the largest rule, and 13% of its bytes were read. Pricing is the next thing to mend here, and not the transport.
