@@ -68,3 +68,10 @@ With two sources on 20 kB/s between them, eight runs of each took 7 to 25 minute
 | An origin's huge answer is 70 GB. | Past the new limit, as 3 GB was past the old. |
 | The test of floating addresses gives each box a copy first. | The same verdicts. It had needed the site's only copy to be on a box that stays, which nothing promises. |
 | A run on many machines goes on though a box has not settled. | **Looser,** on purpose, and left: that no longer ends the run, and is only printed. No read is excused by it, and one machine's runs still end. |
+
+A second reading found this check's own two changes stricter: the bound on a full disk's price, and the excuse for parts. Its new test of a slow rider gives no verdict if its own process stalls for 250 ms.
+
+## The earlier cases, on `a600dfaf`
+
+The 27 for wrong answers, the fleet and lateness pass. Of the 146 earlier ones, 138 pass: six need 0.1.0, one is a stated limit, and one lost a demand copy as its disk filled, which is now a known issue.
+Of the 33, only the eviction of a warmed file fails, as before. Of the 91, six no longer fit the protocol, and passed on `321bb46c` once adapted. In one more a publish was refused, as it is with `3984dbec`.
