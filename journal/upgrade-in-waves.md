@@ -38,3 +38,10 @@ Real boxes on crowded cores, with `--wave 20%`. A rider whose box fails it tries
 | The conductor killed for 20 s, as it named the first wave | **12 reads failed.** Its site-mate was in that wave, and restarted meanwhile. A box now waits while a site-mate has just fallen silent, and the same run then failed none of 15,734. |
 
 **Not tried:** real systemd, a container, thousands of boxes, or a program of another format. A stadium of 150 boxes needs 150 waves, of about 11 s each.
+
+## Behind NAT
+
+    go test ./lab/e2e/waves -v -run 'TestOneCommand|TestAProgramThatCrashesOrIs' -sites 10 -boxes 3 -every-box -packets tuned -nat 0.7
+
+In one run, with three trusted boxes and seven sites behind NAT, 30 boxes took 11 waves. None of 35,228 reads failed, and 147 went on to a site-mate. One of 310 publishes, each tried once, was not acknowledged.
+A program that can't start, and one that is not signed, stopped at the first wave. systemd itself has not been run.
