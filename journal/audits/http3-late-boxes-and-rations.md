@@ -75,3 +75,10 @@ A second reading found this check's own two changes stricter: the bound on a ful
 
 The 27 for wrong answers, the fleet and lateness pass. Of the 146 earlier ones, 138 pass: six need 0.1.0, one is a stated limit, and one lost a demand copy as its disk filled, which is now a known issue.
 Of the 33, only the eviction of a warmed file fails, as before. Of the 91, six no longer fit the protocol, and passed on `321bb46c` once adapted. In one more a publish was refused, as it is with `3984dbec`.
+
+## Not attacked, or not timed
+
+- No independent check has attacked the one price for guesses, with the counts of waits that it takes from gossip; the quicker fill; the longer wait for polls and the paced roll call;
+  the new frames of the log of small copies; the retry at a change of seats; or the mends that the checks themselves made, such as saving a large upload's short parts again.
+- The transport's changes were timed by single runs, and in groups. Going round a late box has shown no gain on real boxes. The price was timed alternately, but as a whole.
+- The fading trial, guessing nothing while cut off, the gate's floor of 100 reads a second and rationing are rules beside their mechanisms.
