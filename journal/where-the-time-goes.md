@@ -147,3 +147,8 @@ It found no wrong byte, no client going backwards and no floor broken. [What the
 
 **The wrong guess was that one price would cut what is guessed at this size.** Each box fetched 26 MB ahead, where it had fetched 22, and chunks are still over half of its messages.
 `sibling` is now the largest rule, and 13% of its bytes were read. Pricing is the next thing to mend here, and not the transport.
+
+## The question before the whole target
+
+The whole target can be paid for once: 250 machines for under half an hour. The fit above gives such a machine 7.2 of its eight cores, but it was made at a tenth of the reads, and may not hold at ten times that.
+No machine has yet carried sixteen of this round's boxes at their full load. So: **does one have room to spare, and how long does each step of the run take?** 400 boxes on 25 machines answer that, and can be set beside the earlier run of 400.
