@@ -42,7 +42,7 @@ A larger publish onto a full disk waits for the rest.
 
 ## Found on the way
 
-- A dissolved copy's bytes stayed readable in the file until something took their blocks, which on a quiet box is never. They are now zeroed. A box that is killed first forgets to.
+- A dissolved copy's bytes stayed readable in the file until something took their blocks, which on a quiet box is never. They are now zeroed. A box that was killed first forgot to, so a start now has every free block zeroed, 8 MB every 10 s. A pack is cut down to about a 64th more than it holds, so those are few. A mark in the file for each block would have cost a write at every deletion.
 - A killed box found its unsynced copies in the page cache, and took them for saved. A start now syncs the pack.
 - The simulation of thousands of boxes shared whole files by their contents, and would have kept every state of every pack. It now shares blocks.
 - Reading 0.3.0's files in place would have kept the old store alive. A start moves the newest of them in, for 5 s, and removes the rest.

@@ -35,6 +35,7 @@ func Open(disk store.Disk, path string, maxRoom int64) *Pack {
 		p.space.trim()
 	}
 	_, _ = p.Shrink(lengthOf(p.space.end)) // nothing has to move, and Length tells if it failed
+	p.space.noteGapsAsRemains()
 	return p
 }
 

@@ -252,3 +252,38 @@ func TestAPowerCutDoesNotBringBackAFileThatWasRemovedForItsRoom(t *testing.T) {
 		t.Errorf("%d bytes are back", used)
 	}
 }
+
+func TestAValueThatWasDeletedJustBeforeAKillIsWipedByTheNextRun(t *testing.T) {
+	medium := storetest.New(anyRoom)
+	p := Open(medium.Mount(), testPath, anyRoom)
+	const values = 40 // which take several groups
+	for i := range values {
+		key := Key{Version: object.Version(i + 1)}
+		if err := p.Put(key, valueOf(key), anyRoom); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for i := 0; i < values; i += 2 {
+		p.Delete(Key{Version: object.Version(i + 1)})
+	}
+	if err := p.Sync(); err != nil {
+		t.Fatal(err)
+	}
+
+	p = Open(medium.Mount(), testPath, anyRoom)
+	if err := p.Wipe(values * 100_000); err != nil {
+		t.Fatal(err)
+	}
+	file := medium.Files(testPath)[testPath]
+	for i := range values {
+		key := Key{Version: object.Version(i + 1)}
+		value := valueOf(key)
+		wasDeleted := i%2 == 0
+		if wasDeleted && bytes.Contains(file, value[:min(len(value), blockBytes)]) {
+			t.Errorf("%v is still in the file", key)
+		}
+		if !wasDeleted && !reads(p, key, value) {
+			t.Errorf("%v was wiped too", key)
+		}
+	}
+}

@@ -44,6 +44,15 @@ type blockSet [groupBlocks / 64]uint64
 
 func (s *blockSet) has(i int) bool { return s[i/64]&(1<<(i%64)) != 0 }
 
+// noteGapsAsRemains has Wipe clear every free block. The file does not say which of them an earlier run had yet to clear.
+func (s *space) noteGapsAsRemains() {
+	for group := range s.groups {
+		for first, blocks := range s.gaps(group) {
+			s.noteRemains(run{first: uint32(first), blocks: uint16(blocks)}, true)
+		}
+	}
+}
+
 // noteRemains says whether a run has the bytes of a deleted value.
 func (s *space) noteRemains(r run, areThere bool) {
 	group := int(r.first / groupBlocks)
