@@ -117,6 +117,7 @@ func (b *box) health() diagnosis.Health {
 		Upgrade:        b.upgrades.Status(),
 		Steered:        b.steered(),
 		Floats:         b.floats.Held(),
+		NamesOverlap:   b.riders.Overlap(),
 		RenewalFault:   b.renewer.Fault(),
 		FloatFault:     b.floats.Fault(),
 		Expected:       b.expected.Share(),

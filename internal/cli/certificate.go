@@ -35,7 +35,7 @@ func certificate(in *invocation) *cobra.Command {
 		Long: "Replace the riders' HTTPS certificate on every box, with no restart, or show it and who serves it.\n" +
 			"With --acme the boxes get it and keep it renewed, until you give files or --off. That agrees to the authority's terms.\n" +
 			"It is used for the names that it has, by boxes that were started with --https or --tls-cert. A box that is down gets it on its return.\n" +
-			"Every box can get its key, so it must not have the publishers' name. After a theft, revoke the box first.",
+			"Every box can get its key, so it may share no name with a trusted box's --tls-cert. After a theft, revoke the box first.",
 		Example: "  tidewater certificate fullchain.pem privkey.pem\n" +
 			"  tidewater certificate --acme https://acme.example.com/directory --email ops@example.com edge.example '*.edge.example'",
 		Args: func(cmd *cobra.Command, args []string) error {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/auth/sealing"
@@ -37,6 +38,7 @@ type Ledger interface {
 	Setting(key string) ([]byte, bool)
 	Roster() *roster.Roster
 	CaughtUp(context.Context) error
+	Fresh(context.Context) bool
 	Now() time.Time
 }
 
@@ -52,7 +54,10 @@ type Config struct {
 }
 
 // A Sharer is one box's part in spreading the riders' certificate.
-type Sharer struct{ cfg Config }
+type Sharer struct {
+	cfg    Config
+	parsed atomic.Pointer[parsedNames]
+}
 
 type setting struct {
 	Chain     [][]byte `cbor:"1,keyasint"`
@@ -76,7 +81,7 @@ type Serving struct {
 
 // New makes a Sharer, and has it answer other boxes.
 func New(cfg Config) *Sharer {
-	s := &Sharer{cfg}
+	s := &Sharer{cfg: cfg}
 	wire.Handle(cfg.Net, peer.KindRiderKey, s.answerKey)
 	cfg.Net.Handle(peer.KindRiderCertificate, func(context.Context, roster.Member, peer.Message) ([]byte, error) {
 		if cfg.Store == nil {
@@ -100,6 +105,9 @@ func (s *Sharer) Replace(ctx context.Context, chainPEM, keyPEM []byte) (Summary,
 func (s *Sharer) Seal(chainPEM, keyPEM []byte, source Source) (none Sealed, _ error) {
 	pair, err := check(chainPEM, keyPEM, s.cfg.Ledger.Now())
 	if err != nil {
+		return none, err
+	}
+	if err := s.CheckNames(summarise(pair.Certificate).Names); err != nil {
 		return none, err
 	}
 	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
@@ -162,11 +170,30 @@ func (s *Sharer) answerKey(_ context.Context, from roster.Member, wanted string)
 	if fingerprint == "" || fingerprint != wanted {
 		return nil, object.Refuse(object.NotNow, "%s knows of another certificate", s.cfg.Net.Self().Box)
 	}
+	if err := s.CheckNames(summarise(current.Chain).Names); err != nil && !enrolled.Trusted {
+		return nil, err
+	}
 	sealer, err := s.sealer()
 	if err != nil {
 		return nil, err
 	}
 	return sealer.Open(nil, nil, current.SealedKey, current.Chain[0])
+}
+
+// RunListing keeps a trusted box's own names listed in the ledger, until ctx ends.
+func (s *Sharer) RunListing(ctx context.Context) error {
+	failing := false
+	for s.cfg.Net.Self().Trusted && sleep.Tick(ctx, pollEvery) {
+		if !s.cfg.Ledger.Fresh(ctx) {
+			continue
+		}
+		err := s.listOwnNames(ctx)
+		if err != nil && !failing {
+			s.cfg.Log.Warn("can't make the publishers' names known yet, and will keep trying", "err", err)
+		}
+		failing = err != nil
+	}
+	return nil
 }
 
 // Run keeps the Store in step with the ledger, until ctx ends.

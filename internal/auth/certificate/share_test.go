@@ -14,25 +14,26 @@ import (
 )
 
 type ledger struct {
-	members *roster.Roster
-	value   []byte
+	members  *roster.Roster
+	settings map[string][]byte
 }
 
-func (l *ledger) Set(_ context.Context, _ string, value []byte) error {
-	l.value = value
+func (l *ledger) Set(_ context.Context, key string, value []byte) error {
+	l.settings[key] = value
 	return nil
 }
-func (l *ledger) Setting(string) ([]byte, bool) { return l.value, l.value != nil }
-func (l *ledger) Roster() *roster.Roster        { return l.members }
-func (*ledger) CaughtUp(context.Context) error  { return nil }
-func (*ledger) Now() time.Time                  { return time.Now() }
+func (l *ledger) Setting(key string) ([]byte, bool) { return l.settings[key], l.settings[key] != nil }
+func (*ledger) Fresh(context.Context) bool          { return true }
+func (l *ledger) Roster() *roster.Roster            { return l.members }
+func (*ledger) CaughtUp(context.Context) error      { return nil }
+func (*ledger) Now() time.Time                      { return time.Now() }
 
 func TestOnlyATrustedBoxGivesTheKeyAndOnlyToAMember(t *testing.T) {
 	world := peertest.New(1)
 	defer world.Close()
 	trusted := roster.Member{Box: "depot-1", Site: "depot", Trusted: true}
 	member := roster.Member{Box: "quay-1", Site: "quay", Key: [16]byte{1}}
-	l := &ledger{members: roster.New([]roster.Member{trusted, member})}
+	l := &ledger{members: roster.New([]roster.Member{trusted, member}), settings: map[string][]byte{}}
 	depot := New(Config{Net: world.Add(trusted), Ledger: l, Secret: []byte("secret")})
 	quay := New(Config{Net: world.Add(member), Ledger: l})
 	pair := certificatetest.NewAuthority(t).Issue(time.Hour, "ride.example")
@@ -45,7 +46,7 @@ func TestOnlyATrustedBoxGivesTheKeyAndOnlyToAMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	key, err := depot.answerKey(t.Context(), member, given.Fingerprint)
-	if _, bad := x509.ParsePKCS8PrivateKey(key); err != nil || bad != nil || bytes.Contains(l.value, key) || bytes.Contains(l.value, pair.Key) {
+	if _, bad := x509.ParsePKCS8PrivateKey(key); err != nil || bad != nil || bytes.Contains(l.settings[settingKey], key) || bytes.Contains(l.settings[settingKey], pair.Key) {
 		t.Errorf("a member got %v and %v, or the ledger has the key", err, bad)
 	}
 	for _, stranger := range []roster.Member{{Box: "drained-1"}, {Box: member.Box, Key: [16]byte{2}}} {

@@ -117,6 +117,14 @@ func (s *Store) Certified() object.Certified {
 	return object.Certify(names)
 }
 
+// ownNames are those in the operator's files. A nil Store has none.
+func (s *Store) ownNames() []string {
+	if s == nil {
+		return nil
+	}
+	return namesOf(s.fromFiles().Leaf)
+}
+
 func (s *Store) fromFiles() *tls.Certificate {
 	s.mu.Lock()
 	defer s.mu.Unlock()

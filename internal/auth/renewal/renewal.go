@@ -39,6 +39,7 @@ type Ledger interface {
 // Certificates is what a Renewer needs of *certificate.Sharer.
 type Certificates interface {
 	Current() *certificate.Summary
+	CheckNames([]string) error
 	Seal(chainPEM, keyPEM []byte, source certificate.Source) (certificate.Sealed, error)
 }
 
@@ -171,7 +172,7 @@ func (r *Renewer) Place(ctx context.Context, o Order, isEarly bool) error {
 	}
 	return r.change(ctx, func(at *reading) error {
 		at.place(o, isEarly, max(1, mathrand.Uint64()), sealed)
-		return nil
+		return r.cfg.Certificates.CheckNames(o.Names)
 	})
 }
 

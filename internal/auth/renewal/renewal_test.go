@@ -119,7 +119,10 @@ func (*network) CaughtUp(context.Context) error { return nil }
 func (*network) Fresh(context.Context) bool     { return true }
 func (*network) HasShutOutOlderBuilds() bool    { return true }
 func (*network) Now() time.Time                 { return time.Now() }
-func (*network) Roster() *roster.Roster         { return roster.New(nil) }
+
+func (*network) Roster() *roster.Roster {
+	return roster.New([]roster.Member{{Box: "depot-9", Trusted: true}, {Box: "quay-1"}})
+}
 
 func (n *network) obtain(ctx context.Context, box int, r Request) (_ []byte, err error) {
 	accountKey, _ := x509.MarshalPKCS8PrivateKey(r.AccountKey)
@@ -349,4 +352,21 @@ func TestAnOrderThatNoAuthorityWouldTakeIsRefused(t *testing.T) {
 	if o, err := o.Checked(); err != nil || fmt.Sprint(o.Names) != "[*.edge.test a.b.edge.test edge.test]" {
 		t.Errorf("got %v and %v", o.Names, err)
 	}
+}
+
+func TestNoCertificateIsOrderedForAPublishersNameWhicheverCameFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.place(false)
+		time.Sleep(time.Minute)
+		n.locked(func() { n.settings["publishers-names/depot-9"] = []byte("publish.edge.test") })
+		time.Sleep(time.Hour)
+		if orders, _ := n.counts(); orders != 1 || !strings.Contains(n.boxes[0].Fault(), "publish.edge.test") {
+			t.Errorf("%d orders were placed, and the fault is %q", orders, n.boxes[0].Fault())
+		}
+		err := n.boxes[1].Place(t.Context(), edgeOrder(), true)
+		if err == nil || object.AsRefusal(err).Reason != object.Conflict {
+			t.Errorf("an order for *.edge.test got %v", err)
+		}
+	})
 }

@@ -115,6 +115,9 @@ func (t *turn) run(ctx context.Context) {
 func (t *turn) obtain(ctx context.Context) (none certificate.Sealed, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTime)
 	defer cancel()
+	if err := t.cfg.Certificates.CheckNames(t.began.Order.Names); err != nil { // as Seal would, but before the authority counts a try
+		return none, &Error{Err: err, IsMiss: true}
+	}
 	accountKey, err := t.accountKey()
 	if err != nil {
 		return none, fmt.Errorf("open the account's key: %w", err)

@@ -181,20 +181,23 @@ func (x *Exchange) handle() (returned bool) {
 	}()
 	x.offerHTTP3(w)
 	x.holdBackEarlyProof()
-	if x.isDirect {
+	if err := x.checkCredential(); err != nil {
+		x.isDirect = false
+		x.handleStandard(w, refuser{err})
+	} else if x.isDirect {
 		x.port.reader.ServeRead(x, w, x.Request)
 		if w.IsPassedOn {
 			x.isDirect = false
 			x.Hold(standardBytes + mappedBytes*len(x.Request.Fields))
-			x.handleStandard(w)
+			x.handleStandard(w, x.port.Handler)
 		}
 	} else if x.Request.Method != http.MethodOptions || x.Request.Target != "*" { // which asks only whether the server is there
-		x.handleStandard(w)
+		x.handleStandard(w, x.port.Handler)
 	}
 	return true
 }
 
-func (x *Exchange) handleStandard(w *Response) {
+func (x *Exchange) handleStandard(w *Response, handler http.Handler) {
 	x.mustOutlastHandshake()
 	w.isStandard = true
 	bare := x.Request.standard()
@@ -203,10 +206,10 @@ func (x *Exchange) handleStandard(w *Response) {
 	if x.Request.Body != nil {
 		r.Body = io.NopCloser(body{from: x.Request.Body, x: x})
 	}
-	if finder, ok := x.port.Handler.(bucketFinder); ok {
+	if finder, ok := handler.(bucketFinder); ok {
 		w.Bucket = finder.BucketOf(r)
 	}
-	x.port.Handler.ServeHTTP(w, r)
+	handler.ServeHTTP(w, r)
 }
 
 // offerHTTP3 names the port that the client has dialled, which a router may have forwarded to another.

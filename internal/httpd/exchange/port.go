@@ -56,6 +56,8 @@ type Config struct {
 	Log      *slog.Logger
 	// OffersHTTP3 reports whether a request's host name is served over HTTP/3 too. It may be nil.
 	OffersHTTP3 func(*Request) bool
+	// CheckCredential may be nil.
+	CheckCredential CheckCredential
 }
 
 // A Port is where exchanges take place.

@@ -36,8 +36,9 @@ const (
 
 // A Server is one port. It speaks HTTP/1.1, and with TLS also HTTP/2 and HTTP/3.
 type Server struct {
-	// Record may be set before Serve.
-	Record exchange.Record
+	// Record and CheckCredential may be set before Serve.
+	Record          exchange.Record
+	CheckCredential exchange.CheckCredential
 
 	listener *fencedListener
 	addr     net.Addr
@@ -130,12 +131,13 @@ func (s *Server) Serve(ctx context.Context, h http.Handler) error {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	port := exchange.NewPort(serving, exchange.Config{
-		Handler:     h,
-		Fences:      s.fences,
-		Record:      s.Record,
-		Timeouts:    s.timeouts,
-		Log:         s.log,
-		OffersHTTP3: s.http3.offers,
+		Handler:         h,
+		Fences:          s.fences,
+		Record:          s.Record,
+		Timeouts:        s.timeouts,
+		Log:             s.log,
+		OffersHTTP3:     s.http3.offers,
+		CheckCredential: s.CheckCredential,
 	})
 	defer s.stacks.Close()
 	if s.http3 != nil {

@@ -45,6 +45,19 @@ func (d *diagnosing) findWrongCertificates() {
 	d.reportCertificates(passedOver, passed, "DNS passes over %s with no valid certificate for %s", "Riders are sent to other boxes, while any nearby is ready.")
 }
 
+// findOverlappingNames believes only trusted boxes.
+func (d *diagnosing) findOverlappingNames() {
+	i := slices.IndexFunc(d.View.Boxes, func(b Box) bool { return b.Trusted && b.Health != nil && b.Health.NamesOverlap != "" })
+	if i < 0 {
+		return
+	}
+	d.report(namesOverlap, Finding{
+		Title:  "The riders' certificate covers a publishers' name",
+		Detail: fmt.Sprintf("That name takes no token, and no more ordinary boxes get the certificate: %.*s.", longestQuote, d.View.Boxes[i].Health.NamesOverlap),
+		Advice: "Give publishers another name. Or replace the riders' certificate, and have its authority revoke this one.",
+	})
+}
+
 // lackingCertificate lists the boxes that lack a name's certificate, and reports whether one of its DNS servers has only those to give.
 // A server behind NAT answers its own site, and any other may be asked by a rider who reaches no box behind NAT.
 func (d *diagnosing) lackingCertificate(host string, servers []Box) (lacking []roster.Box, isMisleading bool) {

@@ -81,6 +81,7 @@ const (
 	lost
 	unreachable
 	wrongCertificate
+	namesOverlap
 	tooFewVoters
 	undialable
 	lying
@@ -113,7 +114,7 @@ const (
 
 func (k kind) String() string {
 	return [kinds]string{
-		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "wrong-certificate", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
+		"two-ledgers", "no-leader", "cut-off", "sick-disk", "failing", "silent", "lost", "out-of-reach", "wrong-certificate", "names-overlap", "too-few-voters", "undialable", "lying", "below-floor", "unconfirmed-recovery", "orphans", "upstream", "behind",
 		"full", "keepers-full", "filling-up", "expected-no-room", "corrupt", "certificate-renewal", "floating-address", "wrong-clock", "not-voting", "overloaded", "unkept", "starting", "draining", "disk-not-allowed", "lost-and-found", "relayed", "held-back", "no-http3", "passed-over",
 	}[k]
 }
@@ -157,6 +158,7 @@ func Diagnose(v View) Diagnosis {
 	d.findBoxFaults(behindCut || leaderless)
 	d.findLost()
 	d.findWrongCertificates()
+	d.findOverlappingNames()
 	d.findFailedRenewal()
 	d.findTooFewVoters()
 	d.findLiars()

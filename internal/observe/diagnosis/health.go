@@ -46,6 +46,8 @@ type Health struct {
 	FloatFault string       `cbor:"151,keyasint,omitempty" json:"float_fault,omitempty"`
 	// RenewalFault says, on a trusted box, why the standing order for the riders' certificate is not being filled.
 	RenewalFault string `cbor:"152,keyasint,omitempty" json:"renewal_fault,omitempty"`
+	// NamesOverlap says, on a trusted box, how the riders' certificate covers a publishers' name, if it does.
+	NamesOverlap string `cbor:"153,keyasint,omitempty" json:"names_overlap,omitempty"`
 	// DiskFault says what is wrong with its disk, if anything is.
 	DiskFault   string `cbor:"20,keyasint,omitempty" json:"disk_fault,omitempty"`
 	FloorCopies int    `cbor:"7,keyasint" json:"floor_copies"`

@@ -60,18 +60,24 @@ func TestTheRidersCertificateIsReplacedEverywhereWithNoRestart(t *testing.T) {
 	}
 
 	n.Boxes[0].Publish("menus/north", []byte("pies"))
-	first := authority.Issue(day, riders, publishers)
+	first := authority.Issue(day, riders, "quay.example")
+	forPublishers := authority.Issue(day, publishers)
 	second := authority.Issue(2*day, riders)
 	third := authority.Issue(3*day, riders)
 	trusted := n.Box("s1-0")
 	ordinary := n.Box("s0-1")
 	down := n.Box("s1-1")
 	stolen := n.Box("s2-1")
-	for _, b := range []*harness.Box{trusted, ordinary, down, stolen} {
+	restartWith := func(b *harness.Box, p certificatetest.Pair) {
 		b.Stop()
-		own := files(first)
+		own := files(p)
 		b.Argv = append(b.Argv, "--tls-cert", own[0], "--tls-key", own[1])
 		b.Start()
+	}
+	restartWith(trusted, forPublishers)
+	harness.Within(t, 30*time.Second, "publishers are shown theirs", func() error { return shows(clientOf(publishers), trusted, forPublishers) })
+	for _, b := range []*harness.Box{ordinary, down, stolen} {
+		restartWith(b, first)
 		soonShows(b, first)
 	}
 	connected := clientOf(riders)
@@ -90,7 +96,7 @@ func TestTheRidersCertificateIsReplacedEverywhereWithNoRestart(t *testing.T) {
 	for _, b := range []*harness.Box{trusted, ordinary, stolen} {
 		harness.Must(t, shows(clientOf(riders), b, second))
 	}
-	harness.Must(t, shows(clientOf(publishers), trusted, first))
+	harness.Must(t, shows(clientOf(publishers), trusted, forPublishers))
 	harness.Must(t, shows(connected, ordinary, first)) // the connection has lasted
 	down.Start()
 	soonShows(down, second)
@@ -103,7 +109,7 @@ func TestTheRidersCertificateIsReplacedEverywhereWithNoRestart(t *testing.T) {
 	page, err := clientOf(riders).Get(strings.Replace(ordinary.AdminURL, "http:", "https:", 1) + "/metrics")
 	harness.Must(t, err)
 	defer page.Body.Close()
-	leaf, err := tls.X509KeyPair(first.Chain, first.Key) // which is still in use, for publishers
+	leaf, err := tls.X509KeyPair(first.Chain, first.Key) // which is still in use, for its other name
 	harness.Must(t, err)
 	if text, _ := io.ReadAll(page.Body); !strings.Contains(string(text), fmt.Sprintf("https_certificate_expiry_timestamp_seconds %g\n", float64(leaf.Leaf.NotAfter.Unix()))) {
 		t.Errorf("the expiry, %v, is not in:\n%s", leaf.Leaf.NotAfter, text)
