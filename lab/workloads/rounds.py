@@ -3,10 +3,12 @@
 
     lab/workloads/rounds.py PLAN [ROUND]
 
-A line of the plan is `round | cores | label | what generate takes, or a workload's folder | flags for run`:
+A line of the plan is `round | cores | label | workload | flags for run`. The workload is what `generate` takes,
+a folder, or one of the generators here and its seed. A line that begins with # is a comment.
 
     1 | 0-15  | old   | weekday --seed 101 | --links packets --binary ./old
     1 | 16-23 | nginx | weekday --seed 101 | --links packets --system nginx
+    2 | 0-15  | new   | fog.py 1           | --links packets
 
 The boxes' disks are in memory. The runs' folders are kept only if OUT names a folder for them.
 """
@@ -26,8 +28,13 @@ def generate(args, folder):
     if Path(args).is_dir():
         return args
     workload = folder / "".join(args.split())
+    name, *rest = args.split()
+    if name.endswith(".py"):
+        command = [sys.executable, Path(__file__).parent / name, *rest, workload]
+    else:
+        command = [LAB, "generate", name, *rest, "--out", workload]
     if not workload.exists():
-        subprocess.run([LAB, "generate", *args.split(), "--out", workload], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     return workload
 
 
@@ -40,6 +47,10 @@ def start(cores, workload, flags, out, disks):
         return subprocess.Popen(command, stdout=log, stderr=log)
 
 
+def counted(report, family):
+    return sum(value for series, value in report.get("counters", {}).items() if series.startswith(family))
+
+
 def figures(report):
     total, lab, violations = report["total"], report["lab"], report["violations"] or []
     warmup = report["phases"].get("warmup", {}).get("intersite_bytes", 0)
@@ -47,6 +58,10 @@ def figures(report):
     yield f"site {ms(total['worst_site_p99_ms'])} finish {ms(total['finish_ms']['p99'])}"
     yield f"MB {mb(total['intersite_bytes'] - warmup)}+{mb(warmup)} served {mb(total['served_bytes'])}"
     yield f"failed {total['failed']}/{total['reads']} stale {total['stale']}"
+    yield f"publish {ms(total['publish_ms']['p99'])} failed {total['publishes_failed']}/{total['publishes']}"
+    ahead = counted(report, "tidewater_placement_ahead_bytes_total")
+    if ahead:
+        yield f"ahead {mb(ahead)} read {counted(report, 'tidewater_placement_ahead_read_bytes_total') / ahead:.0%}"
     yield f"cpu {total['cpu_s']:.0f} rss {total['peak_rss_mb']:.0f}"
     yield f"remote {(total.get('sources') or {}).get('remote', 0) / max(1, total['reads']):.2%}"
     yield f"late {ms(lab['late_ms']['p99'])}/{ms(lab['relay_late_p99_ms'])}"
@@ -92,6 +107,8 @@ def play(name, runs):
 def main(plan, only=None):
     rounds = {}
     for line in filter(str.strip, Path(plan).read_text().splitlines()):
+        if line.startswith("#"):
+            continue
         name, *run = (field.strip() for field in line.split("|"))
         rounds.setdefault(name, []).append(run)
     for name, runs in rounds.items():

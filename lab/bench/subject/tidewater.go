@@ -57,6 +57,10 @@ func start(ctx context.Context, config system.Config, natShare float64) (system.
 	if err != nil {
 		return nil, err
 	}
+	hasUnkept, err := offersUnkept(ctx, config.Binary)
+	if err != nil {
+		return nil, err
+	}
 	var https *devnet.HTTPS
 	if c := config.Certificate; c != nil {
 		https = &devnet.HTTPS{CertFile: c.CertFile, KeyFile: c.KeyFile, Client: c.Client()}
@@ -77,7 +81,9 @@ func start(ctx context.Context, config system.Config, natShare float64) (system.
 		n.boxes = append(n.boxes, system.Box{Name: box.Name, Site: box.Site, Addr: addr, TLSAddr: addr,
 			DataDir: box.DataDir, MetricsURL: box.AdminURL + "/metrics", Log: box.Log, Remote: box.Remote})
 	}
-	err = n.allowUnkept(ctx, config.Workload)
+	if hasUnkept {
+		err = n.allowUnkept(ctx, config.Workload)
+	}
 	if err != nil {
 		return nil, errors.Join(err, n.Close())
 	}

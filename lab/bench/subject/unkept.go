@@ -1,9 +1,11 @@
 package subject
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 
@@ -11,6 +13,15 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/lab/bench/workload"
 )
+
+// offersUnkept reports whether a build has the setting --allow-unkept. The first builds have no trusted holders, and so no need of it.
+func offersUnkept(ctx context.Context, binary string) (bool, error) {
+	help, err := exec.CommandContext(ctx, binary, "help", "bucket").CombinedOutput()
+	if err != nil {
+		return false, fmt.Errorf("asking %s for its buckets' settings: %w", binary, err)
+	}
+	return bytes.Contains(help, []byte("--allow-unkept")), nil
+}
 
 // allowUnkept gives that setting to each of a workload's buckets. Its trusted boxes have no more disk than any other, and so can't keep everything.
 func (n *network) allowUnkept(ctx context.Context, w *workload.Workload) error {
