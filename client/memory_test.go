@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -125,7 +124,7 @@ func TestNoBoxesAreLearnedFromOneThatMayNotKnowThatItIsAtASitesHostName(t *testi
 	}
 }
 
-// outpaced is a Client which hears of a newer version during every download, as from its own watch.
+// outpaced is a Client which hears of a newer version during every download.
 func outpaced(t *testing.T) (rider *Client) {
 	rider = patientClientOf(t, serving(t, func(w http.ResponseWriter, r *http.Request) {
 		newest := rider.Seen("b/k")
@@ -134,14 +133,6 @@ func outpaced(t *testing.T) (rider *Client) {
 	}))
 	rider.Remember("b/k", 7)
 	return rider
-}
-
-func TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions(t *testing.T) {
-	_, _, err := outpaced(t).Get(t.Context(), "b/k", ReadOptions{})
-	if !errors.Is(err, errOvertaken) { // this module can't import knownbug
-		t.Fatalf("the known bug is gone, or there is another: %v", err)
-	}
-	t.Skipf("known bug: go-get-is-starved-by-its-own-watch: %v", err)
 }
 
 func TestAGetOfOneVersionIsNeverOvertaken(t *testing.T) {

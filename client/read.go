@@ -33,7 +33,7 @@ type ReadOptions struct {
 	// that gain was not measured apart. It is off since most callers want a quick answer. Set it for work that would
 	// only try again: journal/cuts-by-site.md.
 	Wait time.Duration
-	// Progress, if set, is called as bytes arrive.
+	// Progress, if set, is called as bytes arrive. It must not wait for another read of the same name, which may be waiting for this one.
 	Progress func(doneBytes, totalBytes int64)
 }
 
@@ -130,6 +130,8 @@ type read struct {
 	// deletion is the last stale one that a box has told of, and deleted is its name.
 	deletion sighting
 	deleted  string
+	// releasePrecedence is set while the name's new reads wait for this one.
+	releasePrecedence func()
 }
 
 var errOvertaken = errors.New("a concurrent read saw a newer version")
@@ -138,6 +140,10 @@ var errOvertaken = errors.New("a concurrent read saw a newer version")
 func (r *read) needsToken() bool { return strings.HasPrefix(r.name, "lost+found/") }
 
 func (r *read) run(ctx context.Context) error {
+	if err := r.client.precedences.await(ctx, r.name); err != nil {
+		return err
+	}
+	defer r.setPrecedence(false)
 	boxes := r.client.forReads
 	if r.needsToken() {
 		boxes = r.client.boxes.forToken
@@ -160,7 +166,26 @@ func (r *read) run(ctx context.Context) error {
 	return errOvertaken
 }
 
+// attempt gives a download that is overtaken precedence for its next attempt only, so a read that no box answers holds up no other.
 func (r *read) attempt(ctx context.Context, box *url.URL, alive func()) error {
+	err := r.ask(ctx, box, alive)
+	r.setPrecedence(r.method == http.MethodGet && errors.Is(err, errOvertaken))
+	return err
+}
+
+func (r *read) setPrecedence(isWanted bool) {
+	isHeld := r.releasePrecedence != nil
+	if isWanted && !isHeld {
+		r.releasePrecedence = r.client.precedences.take(r.name)
+	}
+	if isHeld && !isWanted {
+		r.releasePrecedence()
+		r.releasePrecedence = nil
+	}
+}
+
+// ask reads what is still lacking from one box.
+func (r *read) ask(ctx context.Context, box *url.URL, alive func()) error {
 	if r.doneBytes > 0 && (r.info.Name != r.name || !strings.HasPrefix(r.info.ETag, `"`)) {
 		// The name may lead elsewhere by now, and has no version of that number. Only a strong tag ties two of a service's answers together.
 		if err := r.startAgain(nil); err != nil {

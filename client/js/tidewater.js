@@ -49,6 +49,7 @@ export class Tidewater {
   #patienceMs;
   #seen;
   #sightings = new Map(); // what came with each of those numbers, in this run
+  #overtaken = new Map(); // by name, a promise for the end of each download that a newer answer has overtaken
   #held = 0; // watches whose request a box is holding
 
   constructor(boxes, { patienceMs = 1000, seen = new Map(), discover = true } = {}) {
@@ -157,8 +158,40 @@ export class Tidewater {
     return [...new Set([this.#favoured, this.#given[0], ...this.#mates, ...this.#given, ...this.#others])];
   }
 
+  /** A download that outlasts its name's versions would be overtaken every time, as by a watch. Once it has been, the name's new reads wait for it. */
+  async #read(name, options, request) {
+    const earlier = this.#overtaken.get(name);
+    if (earlier) await settled(Promise.all(earlier), options.signal);
+    let release;
+    const setPrecedence = (isWanted) => {
+      if (isWanted) release ??= this.#takePrecedence(name);
+      else {
+        release?.();
+        release = undefined;
+      }
+    };
+    try {
+      return await this.#goRound(name, options, request, setPrecedence);
+    } finally {
+      setPrecedence(false);
+    }
+  }
+
+  /** Has a name's new reads wait, until the function that it returns is called. */
+  #takePrecedence(name) {
+    const holders = this.#overtaken.get(name) ?? new Set();
+    let end;
+    const ended = new Promise((resolve) => (end = resolve));
+    this.#overtaken.set(name, holders.add(ended));
+    return () => {
+      holders.delete(ended);
+      if (holders.size === 0) this.#overtaken.delete(name);
+      end();
+    };
+  }
+
   /** A peek is not handed to the caller, so its version doesn't count as seen: in a cut, its bytes may be out of reach. */
-  async #read(name, { version, signature, signal, isPeek }, request) {
+  async #goRound(name, { version, signature, signal, isPeek }, request, setPrecedence) {
     const path = pathOf(name, { version, signature });
     if (performance.now() >= this.#discoverAtMs) this.discover(); // for later reads: this one doesn't wait
     // From another origin, Tidewater-Min-Version costs a preflight for every name. Boxes are
@@ -192,6 +225,7 @@ export class Tidewater {
         } catch (error) {
           if (isFinal(error)) throw error;
           if (error instanceof Refusal && error.status < 500) staleRefusal = judge;
+          setPrecedence(error instanceof Behind && request.method === "GET");
           if (error instanceof Behind) {
             // The header would follow a redirect, so it is only for the name's own versions.
             const headers = error.of === name ? this.#headersFor(name) : {};
@@ -338,6 +372,16 @@ function sleep(ms, signal) {
     };
     const timer = setTimeout(end, Math.max(ms, 0));
     signal?.addEventListener("abort", end);
+  });
+}
+
+/** Waits for a promise, and rejects if the signal aborts first. */
+function settled(promise, signal) {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const abort = () => reject(signal.reason);
+    signal?.addEventListener("abort", abort);
+    promise.then(resolve).finally(() => signal?.removeEventListener("abort", abort));
   });
 }
 

@@ -443,3 +443,26 @@ test("later tries are numbered, and none follows a later before its time", async
   assert.deepEqual([...first.asked, ...second.asked].map((r) => r.headers["tidewater-try"]), [undefined, "2"]);
   assert.ok(timesMs[1] - timesMs[0] >= 990);
 });
+
+test("a download that has been overtaken goes before its name's new reads", async (t) => {
+  let firstArrived, secondArrived;
+  const first = new Promise((resolve) => (firstArrived = resolve));
+  const second = new Promise((resolve) => (secondArrived = resolve));
+  const only = await box(t, firstArrived, serve(2), secondArrived, serve(3));
+  const tidewater = new Tidewater([only.url], patient);
+
+  const slow = tidewater.get("b/k");
+  const overtaken = await first;
+  await tidewater.get("b/k");
+  serve(1)(overtaken);
+  const repeated = await second;
+  const later = tidewater.get("b/k");
+  const leaving = new AbortController();
+  const abandoned = tidewater.get("b/k", { signal: leaving.signal });
+  await tidewater.get("b/other");
+  leaving.abort();
+  await assert.rejects(abandoned);
+  serve(2)(repeated);
+  assert.deepEqual([(await slow).version, (await later).version], [2, 3]);
+  assert.deepEqual(only.asked.map((r) => r.url), ["/b/k", "/b/k", "/b/k", "/b/other", "/b/k"]);
+});

@@ -72,7 +72,8 @@ type Client struct {
 	boxes   boxes
 	bursts  map[*url.URL]*burst // one for each box that was given
 	// isScouting is set while a request in the background looks for a box that answers.
-	isScouting atomic.Bool
+	isScouting  atomic.Bool
+	precedences precedences
 
 	mu   sync.Mutex
 	seen map[string]sighting

@@ -16,7 +16,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after many elections, a cut-off box refuses a client with cookies every name that it has read | `TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
-| [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name fails while its `Client` watches that name | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
@@ -67,6 +66,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name failed while its `Client` watched that name |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day |
 | [site-mates-prefetches-fill-the-link](site-mates-prefetches-fill-the-link.md) | what several boxes want soon leaves no room for starts |
 | [small-objects-are-fetched-unread](small-objects-are-fetched-unread.md) | a site fetched ahead nearly every small object, though nobody there read it |

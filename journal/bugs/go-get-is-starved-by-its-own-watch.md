@@ -6,8 +6,10 @@
 
 **Cause.** A `Client` never returns a version older than one that it has told of, however many reads are in flight. The watch tells of a newer one during every download. The JavaScript client has the same rule.
 
-**Open.** No fix keeps that promise and lets the watch go on: whatever such a download brings is older than what the caller has been told. To compare only with other `Get`s would let a `Head` or a `Watch` be followed by an older version, which is a weaker promise.
-To hold the watch back would stall it for as long as any download takes. Neither was tried.
-A `Get` with `ReadOptions.Version` from the watch is never overtaken, though a site's host name has only the newest. A `Get` in the watch's own loop isn't either, since the watch waits for that.
+**Fix.** Once a download has been overtaken, its `Client` holds that name's new reads, a watch's too, until its next attempt has ended. Reads that are in flight then can overtake it once more. Both clients do this.
+To compare only with other `Get`s would have let a `Head` or a `Watch` be followed by an older version. To hold a watch for every download would have stalled it where nothing is overtaken, which is nearly always.
 
-**Test.** `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` in `client` shows it. `TestAGetOfOneVersionIsNeverOvertaken` guards the way round.
+**Test.** `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` in `client`, and "a download that has been overtaken goes before its name's new reads" in `client/js`. Each fails without the fix.
+The first has a real watch, where it once called `Remember` in its place.
+
+**Cost.** Such a `Get` downloads twice, and its name's watch is late by one download. A caller who gives `Remember` a newer version during every download still gets an error, as it has asked.
