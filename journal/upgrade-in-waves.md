@@ -18,6 +18,10 @@ that had lost its disk would otherwise return on a release that may be too old t
 
 That trial proved too short: [an independent check](audits/the-fleet.md) added ten minutes of probation.
 
+A program that hung on probation was not taken back. It now writes a byte to its parent's pipe each second, once the box has answered for its health, and two minutes with none end it.
+The pulse does not need the box to be well: a cut, or voters that are away, would then restart it and stop the upgrade. It can't show a hang of the riders' port alone.
+A box that is restarted on probation has no parent, and so does not go back.
+
 ## Who chooses a wave
 
 Boxes that each took a lease would need no conductor, but ordinary boxes may not write to the ledger, and 4,000 would contend. So the first steward writes each wave into the order, by a conditional
@@ -25,6 +29,9 @@ write, from the signed `Health` that [watching](watching.md) asks for. It keeps 
 
 "Never two of a site" does not keep every version readable: a wave of 200 sites could have all three holders of one. So a wave also has at most one holder of each copyset, counting the boxes that are silent or unwell.
 In a small network that makes the waves much smaller than `--wave`.
+
+Waves of 11 s outran a program that crashed after 25 s, so the first now runs alone for `--soak`. Ten minutes, the whole probation, was the other choice of default: it makes an upgrade of six boxes ten times as long.
+A box that falls silent on the new program holds the next wave until it could have gone back. That is bounded for each wave, since among thousands some box is always silent.
 
 ## What was seen
 

@@ -50,22 +50,27 @@ func startUpgrade(in *invocation) *cobra.Command {
 		Use:   "start FILE",
 		Short: "Have every box run a new program",
 		Long: "Have every box run the tidewater binary in FILE, if FILE.minisig is a signature by that box's --upgrade-key.\n" +
-			"Boxes change in waves. One that doesn't get ready, or soon crashes, goes back by itself, and that stops the upgrade.",
+			"Boxes change in waves. One that doesn't get ready, or soon crashes or hangs, goes back by itself, and that stops the upgrade.",
 		Example: "  minisign -Sm tidewater_0.4.1_linux_amd64\n  tidewater upgrade start tidewater_0.4.1_linux_amd64 --wave 5% --wait",
 		Args:    arguments(1, 1),
 	}
 	wave := cmd.Flags().String("wave", "5%", "the most boxes that change at once, in `percent`")
+	soak := cmd.Flags().Duration("soak", upgrade.DefaultSoak, "how long the first wave runs the program before any other box does")
 	wait := cmd.Flags().Bool("wait", false, "show its progress until it ends, and fail unless every box was upgraded")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		percent, err := strconv.ParseFloat(strings.TrimSuffix(*wave, "%"), 64)
 		if err != nil || !(percent > 0 && percent <= 100) {
 			return fmt.Errorf("--wave is a percentage over 0 and up to 100, such as 5%%, and %q is not", *wave)
 		}
+		if *soak < 0 || *soak > upgrade.MaxSoak {
+			return fmt.Errorf("--soak is from 0s to %v, and %v is not", upgrade.MaxSoak, *soak)
+		}
 		program, request, err := readProgram(args[0])
 		if err != nil {
 			return err
 		}
 		request.WavePercent = percent
+		request.SoakMs = soak.Milliseconds()
 		order, err := in.orderUpgrade(cmd.Context(), program, request)
 		if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/upgrade/launch"
 )
 
 const (
@@ -48,6 +49,8 @@ type Conductor struct {
 	waves       int
 	movedAt     time.Time // when a wave last began or ended
 	unwellSince map[roster.Box]time.Time
+	// mayRunProgram is true of a box that last answered from the order's program, or has not answered a successor.
+	mayRunProgram map[roster.Box]bool
 }
 
 // Run conducts until ctx ends.
@@ -72,6 +75,7 @@ func (c *Conductor) Run(ctx context.Context) error {
 func (c *Conductor) step(ctx context.Context, o Order) Order {
 	if c.id != o.ID {
 		c.unwellSince = map[roster.Box]time.Time{}
+		c.mayRunProgram = map[roster.Box]bool{}
 	}
 	if c.id != o.ID || c.waves != o.Waves {
 		c.id = o.ID
@@ -86,6 +90,7 @@ func (c *Conductor) step(ctx context.Context, o Order) Order {
 	}
 	var changing []roster.Box
 	for _, b := range wave {
+		c.mayRunProgram[b.Name] = true
 		if !o.isDoneAt(b) {
 			changing = append(changing, b.Name)
 		}
@@ -94,13 +99,13 @@ func (c *Conductor) step(ctx context.Context, o Order) Order {
 		c.movedAt = time.Now()
 	}
 	if len(changing) == 0 {
-		o = o.next(c.look(ctx, members, o.Program))
+		o = o.next(c.look(ctx, members, o))
 	}
 	switch {
 	case time.Since(c.movedAt) <= waveTime:
 	case len(changing) > 0:
 		return o.stopped(fmt.Sprintf("these were not well on the new program within %v: %s", waveTime, diagnosis.List(changing, mostNamed)))
-	case o.State == Running && len(o.Wave) == 0:
+	case o.State == Running && len(o.Wave) == 0 && time.Since(c.movedAt) > restAfter(o)+waveTime:
 		return o.stopped(fmt.Sprintf("no wave could begin within %v: %s", waveTime, o.Note))
 	}
 	return o
@@ -112,19 +117,53 @@ func (o Order) stopped(why string) Order {
 	return o
 }
 
+// restAfter is how long after an order's last wave the next may begin.
+func restAfter(o Order) time.Duration {
+	if o.Waves != 1 {
+		return 0
+	}
+	return time.Duration(o.SoakMs) * time.Millisecond
+}
+
 // look never counts a box as gone while it answers from the new program, which may be what makes it unwell.
-func (c *Conductor) look(ctx context.Context, members []roster.Member, program string) view {
+// One that has fallen silent on that program may have hung, and is given the time to go back and say so.
+func (c *Conductor) look(ctx context.Context, members []roster.Member, o Order) view {
 	boxes := c.Ask(ctx, members)
+	isLongGone := func(box roster.Box) bool {
+		since, isUnwell := c.unwellSince[box]
+		if c.mayRunProgram[box] {
+			return isUnwell && time.Since(since) > launch.TakeBackTime
+		}
+		return isUnwell && time.Since(since) > goneAfter
+	}
+	var suspects []roster.Box
 	for _, b := range boxes {
-		if isWell(b) || runs(b, program) {
+		_, isKnown := c.mayRunProgram[b.Name]
+		if b.Health != nil {
+			c.mayRunProgram[b.Name] = runs(b, o.Program)
+		} else if !isKnown {
+			c.mayRunProgram[b.Name] = o.Waves > 0
+		}
+		if isWell(b) || runs(b, o.Program) {
 			delete(c.unwellSince, b.Name)
 		} else if c.unwellSince[b.Name].IsZero() {
 			c.unwellSince[b.Name] = time.Now()
 		}
+		if b.Health == nil && c.mayRunProgram[b.Name] && !isLongGone(b.Name) {
+			suspects = append(suspects, b.Name)
+		}
 	}
-	isLongGone := func(box roster.Box) bool {
-		since, isUnwell := c.unwellSince[box]
-		return isUnwell && time.Since(since) > goneAfter
+	return view{boxes: boxes, voters: c.Voters(), copysets: c.Ledger.Copysets(), isLongGone: isLongGone, hold: c.hold(o, suspects)}
+}
+
+// hold says why no wave may begin yet, if none may. Suspects hold each wave for a bounded time, since a large network always has some.
+func (c *Conductor) hold(o Order, suspects []roster.Box) string {
+	overdue := time.Since(c.movedAt) - restAfter(o)
+	switch {
+	case overdue < 0:
+		return fmt.Sprintf("the first wave runs it alone for %v", restAfter(o))
+	case len(suspects) > 0 && overdue <= launch.TakeBackTime:
+		return "it waits to see whether these have hung on the new program: " + diagnosis.List(suspects, mostNamed)
 	}
-	return view{boxes: boxes, voters: c.Voters(), copysets: c.Ledger.Copysets(), isLongGone: isLongGone}
+	return ""
 }

@@ -12,6 +12,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/upgrade/launch"
 )
 
 // A fleet is the Ledger of a view's boxes.
@@ -41,7 +42,7 @@ func conduct(t *testing.T, harm func(view, Order)) (o Order) {
 	synctest.Test(t, func(t *testing.T) {
 		f := fleet{view: newView(5, rand.New(rand.NewPCG(1, 0)))}
 		c := Conductor{Ledger: f, Ask: f.ask, Voters: func() []roster.Box { return f.voters }}
-		o = Order{ID: "order", State: Running, Request: Request{Program: "new", WavePercent: 10}}
+		o = Order{ID: "order", State: Running, Request: Request{Program: "new", WavePercent: 10, SoakMs: DefaultSoak.Milliseconds()}}
 		for began := time.Now(); o.State == Running && time.Since(began) < 2*time.Hour; time.Sleep(10 * time.Second) {
 			harm(f.view, o)
 			o = c.step(t.Context(), o)
@@ -82,6 +83,46 @@ func TestABoxThatTurnsUnwellOnTheNewProgramHoldsItsSite(t *testing.T) {
 		v.boxes[1].Health.Upgrade.Program = "new"
 	})
 	if o.State != Stopped || o.Upgraded != 20 || !strings.HasSuffix(o.Note, ": b1") {
+		t.Errorf("it ended as %+v", o)
+	}
+}
+
+// failFirstBox has the first box that is upgraded fall silent so long after that, and then come back on its former program.
+func failFirstBox(after, silence time.Duration) func(view, Order) {
+	var first *diagnosis.Box
+	var upgraded time.Time
+	return func(v view, o Order) {
+		if first == nil && len(o.Wave) > 0 {
+			first = &v.boxes[slices.IndexFunc(v.boxes, func(b diagnosis.Box) bool { return b.Name == o.Wave[0] })]
+			upgraded = time.Now()
+		}
+		switch {
+		case first == nil:
+		case time.Since(upgraded) >= after+silence:
+			first.Health = &diagnosis.Health{Ready: true, Fresh: true, Upgrade: &diagnosis.Upgrade{FailedOrder: o.ID, Failure: "it failed"}}
+		case time.Since(upgraded) >= after:
+			first.Health = nil
+		}
+	}
+}
+
+func TestAProgramThatCrashesAfter25SecondsReachesOnlyTheFirstWave(t *testing.T) {
+	o := conduct(t, failFirstBox(25*time.Second, 0))
+	if o.State != Stopped || o.Waves != 1 {
+		t.Errorf("it ended as %+v", o)
+	}
+}
+
+func TestNoWaveBeginsWhileABoxThatHasHungIsBeingTakenBack(t *testing.T) {
+	o := conduct(t, failFirstBox(25*time.Second, launch.TakeBackTime-10*time.Second))
+	if o.State != Stopped || o.Waves != 1 {
+		t.Errorf("it ended as %+v", o)
+	}
+}
+
+func TestABoxThatDiesOnTheNewProgramOnlyDelaysTheUpgrade(t *testing.T) {
+	o := conduct(t, failFirstBox(25*time.Second, 24*time.Hour))
+	if o.State != Done || o.Upgraded != 24 {
 		t.Errorf("it ended as %+v", o)
 	}
 }

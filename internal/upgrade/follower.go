@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,10 +79,10 @@ func (f *Follower) Run(ctx context.Context) error {
 			f.Log.Info("the new program has passed its trial")
 		}
 	}
-	for passed := time.Now(); sleep.Tick(ctx, pollEvery); {
-		if time.Since(passed) > launch.ProbationTime {
-			_ = f.Running.Settle() // the next poll tries again
-		}
+	var probation sync.WaitGroup
+	defer probation.Wait()
+	probation.Go(func() { f.serveProbation(ctx) })
+	for sleep.Tick(ctx, pollEvery) {
 		o := f.due()
 		if o == nil {
 			continue
@@ -93,6 +94,19 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// serveProbation sends a pulse whenever the box has answered for its health, well or not, until it can no longer go back.
+// A box that is cut off answers. One whose ledger, store or mesh is stuck does not.
+func (f *Follower) serveProbation(ctx context.Context) {
+	for passed := time.Now(); f.Running.MayGoBack() && sleep.Tick(ctx, pollEvery); {
+		f.IsWell()
+		f.IsFloorSafe()
+		f.Running.Pulse()
+		if time.Since(passed) > launch.ProbationTime {
+			_ = f.Running.Settle() // the next poll tries again
+		}
+	}
 }
 
 // due is the order, if this box is in its wave and has yet to try its program.

@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"regexp"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -21,6 +22,9 @@ const (
 	MaxProgramBytes = 256 << 20
 	// maxSignatureBytes leaves room for minisign's two comments.
 	maxSignatureBytes = 4 << 10
+	// DefaultSoak lets most of a box's chores run once. MaxSoak only keeps a slip from holding an upgrade for good.
+	DefaultSoak = time.Minute
+	MaxSoak     = 7 * 24 * time.Hour
 	// startTries is how many of the conductor's changes a new order may lose to.
 	startTries = 4
 )
@@ -38,6 +42,8 @@ type Request struct {
 	Arch string `json:"arch,omitempty"`
 	// WavePercent is the most boxes that change at once. It is never less than one box.
 	WavePercent float64 `json:"wave_percent"`
+	// SoakMs is how long the first wave runs the program before any other box does.
+	SoakMs int64 `json:"soak_ms,omitempty"`
 }
 
 // The states of an Order.
@@ -132,6 +138,8 @@ func (r Request) check() error {
 		return object.Refuse(object.Malformed, "an upgrade needs minisign's signature, of at most %d bytes", maxSignatureBytes)
 	case r.WavePercent <= 0 || r.WavePercent > 100:
 		return object.Refuse(object.Malformed, "a wave is over 0%% of the boxes, and at most 100%%")
+	case r.SoakMs < 0 || r.SoakMs > MaxSoak.Milliseconds():
+		return object.Refuse(object.Malformed, "a soak lasts from 0s to %v", MaxSoak)
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type view struct {
 	copysets []object.Copyset
 	// isLongGone reports whether a box has been silent or unwell for so long that it is not merely restarting.
 	isLongGone func(roster.Box) bool
+	// hold, if set, says why the program is not yet to be trusted with more boxes.
+	hold string
 }
 
 func isWell(b diagnosis.Box) bool {
@@ -80,6 +82,9 @@ func (o Order) next(v view) Order {
 	o.Wave = v.choose(due, min(maxWave, int(math.Ceil(o.WavePercent*float64(o.Boxes)/100))))
 	o.Note = ""
 	switch {
+	case len(o.Wave) > 0 && v.hold != "":
+		o.Wave = nil
+		o.Note = v.hold
 	case len(o.Wave) > 0:
 		o.Waves++
 	case len(due)+len(awaited) > 0:

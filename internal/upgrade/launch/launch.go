@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
@@ -17,12 +18,14 @@ import (
 )
 
 const (
-	// TrialTime is how long a new program has to be well. It allows for a large catalogue on a slow disk.
+	// TrialTime is how long a new program has to be well, and then to send each pulse. It allows for a large catalogue on a slow disk.
 	TrialTime = 2 * time.Minute
-	// ProbationTime is how long after that its crash still takes the box back. A trial is over in seconds, before most chores have run once.
+	// ProbationTime is how long after that its crash or hang still takes the box back. A trial is over in seconds, before most chores have run once.
 	ProbationTime = 10 * time.Minute
 	// stopTime is how long a child has to end after SIGTERM. It is within the 40 s that systemd gives.
 	stopTime = 35 * time.Second
+	// TakeBackTime is the longest from a program's hang until the one before is well in its place.
+	TakeBackTime = TrialTime + stopTime + TrialTime
 	// A program that was launched finds its own Digest in programVariable. installedVariable has the path of the
 	// installed program, if that has been replaced in its process, and is not waiting as its parent.
 	programVariable   = "TIDEWATER_PROGRAM"
@@ -61,6 +64,9 @@ func Run(ctx context.Context, cfg Config, serve func(context.Context, *Running) 
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	running := &Running{store: l.store, program: program, stop: stop}
+	if installed == "" {
+		running.pulse = inheritPulse()
+	}
 	running.state, _ = l.store.load()                                // the installed program has said what is wrong with it
 	if running.state.Trial != "" && running.state.Trial != program { // that has failed, on a disk that could not record it
 		running.state = state{Installed: running.state.Installed, Order: running.state.Order, Failure: "its disk could not record the trial"}
@@ -165,6 +171,12 @@ func (l launcher) try(ctx context.Context, st state) (failure string, ended erro
 	if err != nil {
 		return "it could not be started: " + err.Error(), err
 	}
+	pulses, childsEnd, err := os.Pipe()
+	if err != nil {
+		return "it could not be started: " + err.Error(), err
+	}
+	defer pulses.Close()
+	defer childsEnd.Close()
 	// The child is killed when the thread that started it ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -175,22 +187,28 @@ func (l launcher) try(ctx context.Context, st state) (failure string, ended erro
 	child.Env = environment(programVariable + "=" + st.Trial)
 	child.Stdout = os.Stdout
 	child.Stderr = os.Stderr
+	child.ExtraFiles = []*os.File{childsEnd}
 	child.SysProcAttr = endsWithParent()
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = stopTime
 	late := fmt.Errorf("it was not ready within %v", l.TrialTime)
-	deadline := time.AfterFunc(l.TrialTime, func() {
+	hung := fmt.Errorf("it hung for %v", l.TrialTime)
+	go func() {
+		if !awaitSilence(ctx, pulses, l.TrialTime) {
+			return
+		}
 		now, _ := l.store.load()
 		if now.HasBegun {
 			stop(late)
+		} else if now.IsOnProbation {
+			stop(hung)
 		}
-	})
-	defer deadline.Stop()
+	}()
 	debug.FreeOSMemory() // of the programs that were read, since this process may now wait for months
 	ended = child.Run()
-	switch {
-	case context.Cause(ctx) == late:
-		return late.Error(), late
+	switch cause := context.Cause(ctx); {
+	case cause == late || cause == hung:
+		return cause.Error(), cause
 	case child.ProcessState == nil:
 		return "it could not be started: " + ended.Error(), ended
 	case child.ProcessState.Success():
@@ -204,6 +222,7 @@ type Running struct {
 	store   store
 	program string
 	stop    func()
+	pulse   io.Writer // nil unless the installed program is this one's parent
 
 	// A change of state holds both locks, but only saving while it waits for the disk, since the box's Health takes mu.
 	saving, mu sync.Mutex

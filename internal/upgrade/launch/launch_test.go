@@ -1,12 +1,15 @@
 package launch
 
 import (
+	"context"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"aead.dev/minisign"
@@ -114,4 +117,41 @@ func TestTheFormerProgramIsKeptForAsLongAsTheBoxMayGoBackToIt(t *testing.T) {
 			t.Errorf("after step %d it is %+v: %v, %v", i, running.state, err, missing)
 		}
 	}
+}
+
+func TestTheBoxGoesBackFromAProgramThatHangsOnProbation(t *testing.T) {
+	// The program passes its trial, sends one pulse, and sends no more. If it is left to, it ends in good order.
+	passed := filepath.Join(t.TempDir(), "passed")
+	l := onTrial(t, "cp "+passed+" $(dirname $0)/"+stateFile+"; echo >&3; exec sleep 30")
+	l.TrialTime = 5 * time.Second
+	st := l.adopt()
+	after := store{dir: t.TempDir()}
+	after.save(state{Installed: st.Installed, Current: st.Trial, IsOnProbation: true})
+	os.Rename(after.pathOf(stateFile), passed)
+	isBack, err := l.launch(t.Context())
+	st, _ = l.store.load()
+	if !isBack || err != nil || st.Current != "" || st.Order != "order" || !strings.Contains(st.Failure, "it hung") {
+		t.Errorf("going back is %v, with %+v: %v", isBack, st, err)
+	}
+}
+
+func TestSilenceIsCountedFromTheLastPulse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pulses, childsEnd := io.Pipe()
+		defer pulses.Close()
+		go func() {
+			running := Running{pulse: childsEnd}
+			for range 5 {
+				time.Sleep(TrialTime / 2)
+				running.Pulse()
+			}
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		began := time.Now()
+		isSilent := awaitSilence(ctx, pulses, TrialTime)
+		if took := time.Since(began); !isSilent || took < 3*TrialTime || took > 4*TrialTime {
+			t.Errorf("silence is %v after %v", isSilent, took)
+		}
+	})
 }

@@ -40,7 +40,7 @@ type state struct {
 	Trial    string `json:"trial,omitempty"`
 	HasBegun bool   `json:"has_begun,omitempty"`
 	Order    string `json:"order,omitempty"`
-	// IsOnProbation says that Current has passed so lately that a crash still takes the box back to Former.
+	// IsOnProbation says that Current has passed so lately that a crash or a hang still takes the box back to Former.
 	IsOnProbation bool   `json:"on_probation,omitempty"`
 	Former        string `json:"former,omitempty"`
 	// Failure says why that upgrade's trial failed, if it did.
