@@ -20,3 +20,11 @@ Hashing is by 4 MiB, so that matters only where a site expects a few dozen such 
 [An independent check](audits/expect-packs-and-write-offs.md) added a scrub, and ten minutes in which a stand-in keeps its copies.
 
 **A wrong guess.** The first build gave an expected piece a worth of 1, "a slow read for each byte", which no forecast was to reach. A small object that is all that a box reads bids 2.6.
+
+## A box that can't write, and rot before a wait
+
+Such a box kept its part, so its site was never whole. It now tells its site-mates every 5 s, and they stand in as for a silent box. It keeps trying for its own part, so it needs no rule for coming back.
+For the site-mates to ask would cost a healthy stadium a question for each pair of boxes.
+
+A second `--wait` believed the last hash, which could be a day old. It now raises a number in the expectation, and a box's part is not whole until it has been hashed under that number.
+That goes by the ledger, so a wait for 500 sites costs one entry.

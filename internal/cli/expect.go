@@ -52,7 +52,8 @@ func expectContent(in *invocation) *cobra.Command {
 		if len(args) > 0 {
 			prefix, err = expect.ParsePrefix(args[0])
 		}
-		chosen := expectationsPath + "?" + url.Values{"prefix": {prefix}, "sites": {*sites}}.Encode()
+		query := "?" + url.Values{"prefix": {prefix}, "sites": {*sites}}.Encode()
+		chosen := expectationsPath + query
 		switch {
 		case err != nil:
 			return err
@@ -67,6 +68,9 @@ func expectContent(in *invocation) *cobra.Command {
 		case flags.Changed("sites") || flags.Changed("for"):
 			return errors.New("an expectation needs a prefix and its sites: tidewater expect BUCKET/PREFIX --sites GLOB")
 		case *waits:
+			if err := in.admin(cmd.Context(), http.MethodPost, expectationsPath+"/check"+query, nil, nil); err != nil {
+				return err
+			}
 			return in.awaitExpected(cmd.Context(), chosen)
 		}
 		return in.listExpectations(cmd.Context(), chosen, prefix)

@@ -92,12 +92,13 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 	})
 	engine := c.Delivery.Engine
 	c.Expected = expect.NewHolder(expect.Config{
-		Net:       cfg.Net,
-		Ledger:    cfg.Ledger,
-		Budget:    cfg.Budget,
-		Cache:     c.Delivery.Fetcher.Cache,
-		Placement: engine,
-		Fill:      c.Delivery.Fetcher.Fill,
+		Net:         cfg.Net,
+		Ledger:      cfg.Ledger,
+		Budget:      cfg.Budget,
+		Cache:       c.Delivery.Fetcher.Cache,
+		Placement:   engine,
+		Fill:        c.Delivery.Fetcher.Fill,
+		CannotWrite: func() bool { return cfg.Ledger.Unfit() != nil || c.Floor.Stalled() },
 	})
 	published := func(rec, previous object.Record) {
 		engine.Published(firstFile(cfg.Ledger, rec), firstFile(cfg.Ledger, previous))

@@ -44,6 +44,7 @@ func (fe *Frontend) routeExpectations() {
 	fe.mux.Handle("GET /v1/expectations", fe.recall(access.Grant.MayObserve, fe.expectations))
 	fe.mux.Handle("PUT /v1/expectations", fe.order(fe.expect))
 	fe.mux.Handle("DELETE /v1/expectations", fe.order(fe.withdrawExpectation))
+	fe.mux.Handle("POST /v1/expectations/check", fe.order(fe.recheckExpectations))
 }
 
 func (fe *Frontend) expect(r *http.Request) (any, error) {
@@ -81,6 +82,19 @@ func (fe *Frontend) withdrawExpectation(r *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), expectTimeout)
 	defer cancel()
 	return nil, fe.cfg.Expectations.Withdraw(ctx, r.FormValue("prefix"), r.FormValue("sites"))
+}
+
+func (fe *Frontend) recheckExpectations(r *http.Request) (_ any, err error) {
+	prefix := r.FormValue("prefix")
+	if prefix != "" {
+		prefix, err = expect.ParsePrefix(prefix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), expectTimeout)
+	defer cancel()
+	return nil, fe.cfg.Expectations.Recheck(ctx, prefix, r.FormValue("sites"))
 }
 
 // expectations lists those that the token may see, with each site's fill.

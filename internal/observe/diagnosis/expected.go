@@ -26,7 +26,7 @@ func (d *diagnosing) findOutgrown() {
 	var most int64
 	shares := SharesBySite(d.View.Boxes)
 	for _, site := range slices.Sorted(maps.Keys(shares)) {
-		if !slices.ContainsFunc(shares[site], func(s *placement.Share) bool { return s != nil }) {
+		if !slices.ContainsFunc(shares[site], func(s *placement.Share) bool { return s != nil && len(s.Prefixes) > 0 }) {
 			continue
 		}
 		fill := placement.FillOf(shares[site], placement.AllPrefixes, 0)

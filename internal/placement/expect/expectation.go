@@ -27,6 +27,8 @@ type Expectation struct {
 	Until time.Time `json:"until,omitzero"`
 	// DeclaredBytes is the room that it needed when it was declared, and that each site was then found to have.
 	DeclaredBytes int64 `json:"declared_bytes"`
+	// Check grows whenever someone wants the sites to hash their copies again.
+	Check int64 `json:"check"`
 }
 
 // ParsePrefix checks BUCKET/PREFIX. A bucket's name alone stands for all of that bucket.
@@ -79,6 +81,28 @@ func declaredAt(site roster.Site, all []Expectation) map[string]int64 {
 		}
 	}
 	return sizes
+}
+
+// checksAt gives, for each prefix that a site expects, the latest Check that covers it.
+func checksAt(site roster.Site, all []Expectation) map[string]int64 {
+	checks := map[string]int64{}
+	for prefix := range declaredAt(site, all) {
+		for _, e := range all {
+			if strings.HasPrefix(prefix, e.Prefix) && e.isFor(site) {
+				checks[prefix] = max(checks[prefix], e.Check)
+			}
+		}
+	}
+	return checks
+}
+
+// nextCheck is above that of every expectation. It is the date in milliseconds if it can be, so that it is above those that have ended too.
+func nextCheck(all []Expectation, now time.Time) int64 {
+	check := now.UnixMilli()
+	for _, e := range all {
+		check = max(check, e.Check+1)
+	}
+	return check
 }
 
 // sizeOfUnion adds up prefixes' sizes. Those that lie under another count only as far as they are together the larger.

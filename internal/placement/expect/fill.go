@@ -105,6 +105,7 @@ func (h *Holder) fetch(ctx context.Context, batch []placement.Lack, soon bool) (
 // fill fetches from the queue until ctx ends.
 func (h *Holder) fill(ctx context.Context) {
 	var rest time.Duration
+	unkept := 0
 	for ctx.Err() == nil {
 		batch := h.batchFrom(h.queue.next)
 		if len(batch) == 0 {
@@ -121,10 +122,16 @@ func (h *Holder) fill(ctx context.Context) {
 		switch {
 		case kept > 0:
 			rest = 0
+			unkept = 0
+			h.keepsNothing.Store(false)
 		case anyFailed:
 			rest = min(max(firstRest, 2*rest), failedRest)
 		default:
 			rest = min(max(firstRest, 2*rest), unkeptRest)
+			unkept++
+			if unkept >= unkeptBatches {
+				h.keepsNothing.Store(true)
+			}
 		}
 		sleep.For(ctx, rest)
 		if h.queue.isEmpty() {

@@ -69,6 +69,8 @@ type Config struct {
 	Placement Placement
 	// Fill fetches pieces and offers them to placement. Unless they are wanted soon, they give way to every read.
 	Fill func(ctx context.Context, lacks []placement.Lack, soon bool) (anyFailed bool)
+	// CannotWrite reports whether the box's disk hangs, or takes no more of the ledger.
+	CannotWrite func() bool
 }
 
 // A Holder fetches and keeps one box's part of what its site expects.
@@ -83,6 +85,9 @@ type Holder struct {
 	// changes counts those to the plan, and under its prefixes.
 	changes  atomic.Uint64
 	scrubbed scrubbed
+	// keepsNothing is set while what the box fetches is lost as it is written.
+	keepsNothing atomic.Bool
+	unableMates  unableMates
 	// isWanted is set by any reason not to leave the next survey to the routine.
 	isWanted atomic.Bool
 	// left is what the last survey, and the changes since, have left of the room.
@@ -118,17 +123,22 @@ func NewHolder(cfg Config) *Holder {
 	h.plan.Store(&plan{})
 	cfg.Placement.LeaseAllCopies()
 	cfg.Ledger.Watch(h.noteChange)
+	cfg.Net.HandleInline(peer.KindCannotWrite, h.noteUnable)
 	return h
 }
 
 // Share is what the last survey found, or nil if the site expects nothing. Whoever asks is waiting, so the next survey comes soon.
 func (h *Holder) Share() *placement.Share {
 	last := h.share.Load()
+	if last == nil && h.isUnable() {
+		return &placement.Share{CannotWrite: true}
+	}
 	if last == nil {
 		return nil
 	}
 	h.hurry()
 	now := *last.Share
+	now.CannotWrite = h.isUnable()
 	now.IsOutdated = h.changes.Load() != last.changes
 	if h.Cache.Losses() != last.losses { // it is then true of no position
 		now.Position = 0
@@ -178,6 +188,7 @@ func (h *Holder) Run(ctx context.Context) error {
 	defer work.Wait()
 	work.Go(func() { h.followChanges(ctx) })
 	work.Go(func() { h.scrub(ctx) })
+	work.Go(func() { h.tellIfUnable(ctx) })
 	for range fillers {
 		work.Go(func() { h.fill(ctx) })
 	}
@@ -216,7 +227,8 @@ func (h *Holder) replan() (expects bool) {
 		}
 		h.setting = setting
 	}
-	next := &plan{declared: declaredAt(h.self.Site, withoutLapsed(h.listed, h.Ledger.Now()))}
+	current := withoutLapsed(h.listed, h.Ledger.Now())
+	next := &plan{declared: declaredAt(h.self.Site, current), checks: checksAt(h.self.Site, current)}
 	if len(next.declared) > 0 {
 		next.holders = holdersAmong(h.Ledger.Roster().In(h.self.Site), h.isAway)
 	}
@@ -231,10 +243,13 @@ func (h *Holder) replan() (expects bool) {
 	return len(next.declared) > 0
 }
 
-// isAway watches a site-mate, and reports whether it has been silent for long enough to be stood in for.
+// isAway watches a site-mate, and reports whether to stand in for it: it can't write, or has long been silent.
 func (h *Holder) isAway(box roster.Box) bool {
 	if box == h.self.Box {
 		return false
+	}
+	if h.unableMates.has(box) {
+		return true
 	}
 	link := h.Net.Link(box)
 	if !link.Suspect {
@@ -272,6 +287,9 @@ func (h *Holder) surveyAll(ctx context.Context) (took time.Duration) {
 	h.left = s.left
 	h.leftMu.Unlock()
 	h.queue.replace(s.lacking)
+	if len(s.lacking) == 0 {
+		h.keepsNothing.Store(false)
+	}
 	signal(h.scrubbed.wake)
 	if len(s.plan.declared) == 0 {
 		h.share.Store(nil)

@@ -14,12 +14,14 @@ import (
 type plan struct {
 	// declared has each prefix's DeclaredBytes.
 	declared map[string]int64
+	// checks has each prefix's latest Check, or that of a prefix over it.
+	checks map[string]int64
 	// holders are the site's boxes that are not away. A piece falls to its lead among them, which is where its reads go.
 	holders []roster.Member
 }
 
 func (p *plan) equal(other *plan) bool {
-	return maps.Equal(p.declared, other.declared) && p.division() == other.division()
+	return maps.Equal(p.declared, other.declared) && maps.Equal(p.checks, other.checks) && p.division() == other.division()
 }
 
 // division is a hash of all that decides which box a piece falls to.

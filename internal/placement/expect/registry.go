@@ -80,6 +80,7 @@ func (r Registry) Declare(ctx context.Context, prefix, glob string, lasts time.D
 		if lasts != 0 {
 			e.Until = r.Ledger.Now().Add(lasts).UTC().Truncate(time.Millisecond)
 		}
+		e.Check = nextCheck(all, r.Ledger.Now())
 		all = slices.DeleteFunc(all, func(other Expectation) bool { return other.Is(prefix, glob) })
 		for _, site := range sites {
 			if err := checkRoom(site, rooms[site], e, all); err != nil {
@@ -131,6 +132,20 @@ func (r Registry) Withdraw(ctx context.Context, prefix, glob string) error {
 			return nil, object.Refuse(object.NotFound, "no expectation has that prefix and those sites; see: tidewater expect")
 		}
 		return left, nil
+	})
+}
+
+// Recheck has the sites of some expectations hash their copies again. None of them is whole, as of any later position, until it has.
+// An empty prefix or glob stands for any.
+func (r Registry) Recheck(ctx context.Context, prefix, glob string) error {
+	return r.change(ctx, func(all []Expectation) ([]Expectation, error) {
+		check := nextCheck(all, r.Ledger.Now())
+		for i := range all {
+			if all[i].Is(prefix, glob) {
+				all[i].Check = check
+			}
+		}
+		return all, nil
 	})
 }
 

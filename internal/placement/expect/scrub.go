@@ -12,7 +12,7 @@ import (
 )
 
 // What is expected may lie unread until the cut for which it was fetched, so no reader would find it bad in time.
-// A prefix's copies are hashed when it is declared, after a start, after any copy has been lost, and daily.
+// A prefix's copies are hashed when it is declared or awaited, after a start, after any copy has been lost, and daily.
 
 const (
 	scrubEvery = 24 * time.Hour
@@ -27,21 +27,22 @@ type scrubbed struct {
 	wake chan struct{}
 }
 
-// A pass is when a prefix's scrub began, and the count of the cache's losses then.
+// A pass is when a prefix's scrub began, with the count of the cache's losses then, and the prefix's Check.
 type pass struct {
 	began  time.Time
 	losses uint64
+	check  int64
 }
 
-// isClean reports whether a prefix has been scrubbed since the cache's losses came to a count.
-func (s *scrubbed) isClean(prefix string, losses uint64) bool {
+// isClean reports whether a prefix has been scrubbed since the cache's losses came to a count, and since a Check was asked for.
+func (s *scrubbed) isClean(prefix string, losses uint64, check int64) bool {
 	last, ok := s.last.Load(prefix)
-	return ok && last.(pass).losses == losses
+	return ok && last.(pass).losses == losses && last.(pass).check == check
 }
 
-func (s *scrubbed) isDue(prefix string, losses uint64) bool {
+func (s *scrubbed) isDue(prefix string, now pass) bool {
 	last, ok := s.last.Load(prefix)
-	return !ok || last.(pass).losses != losses || time.Since(last.(pass).began) >= scrubEvery
+	return !ok || !s.isClean(prefix, now.losses, now.check) || time.Since(last.(pass).began) >= scrubEvery
 }
 
 // scrub hashes the prefixes that are due, the smallest first, until ctx ends.
@@ -62,8 +63,8 @@ func (h *Holder) scrub(ctx context.Context) {
 		}
 		bySize := func(a, b string) int { return cmp.Compare(p.declared[a], p.declared[b]) }
 		for _, prefix := range slices.SortedFunc(maps.Keys(p.declared), bySize) {
-			this := pass{began: time.Now(), losses: h.Cache.Losses()}
-			if h.scrubbed.isDue(prefix, this.losses) && h.scrubPrefix(ctx, prefix) == nil {
+			this := pass{began: time.Now(), losses: h.Cache.Losses(), check: p.checks[prefix]}
+			if h.scrubbed.isDue(prefix, this) && h.scrubPrefix(ctx, prefix) == nil {
 				h.scrubbed.last.Store(prefix, this)
 				h.hurry()
 			}

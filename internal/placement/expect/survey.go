@@ -170,7 +170,7 @@ func (s *survey) share(position object.Version, losses uint64) *placement.Share 
 		share.Prefixes[key] = sum
 	}
 	for inner, amounts := range s.amounts {
-		amounts.IsUnverified = !s.scrubbed.isClean(inner, losses)
+		amounts.IsUnverified = !s.scrubbed.isClean(inner, losses, s.plan.checks[inner])
 		add(placement.AllPrefixes, amounts)
 		for outer := range s.amounts {
 			if strings.HasPrefix(inner, outer) {

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -24,6 +26,8 @@ type Share struct {
 	Boxes    int    `cbor:"4,keyasint"`
 	// Prefixes has each one's amounts by its PrefixKey, and under AllPrefixes those of them all.
 	Prefixes map[uint64]Amounts `cbor:"5,keyasint"`
+	// CannotWrite says that the box has asked its site-mates to hold its part.
+	CannotWrite bool `cbor:"6,keyasint,omitempty"`
 }
 
 // AllPrefixes is the key for all that a site expects.
@@ -81,10 +85,14 @@ type Fill struct {
 
 // FillOf adds up the shares of the boxes of a site that answered, which are nil for those that have made no survey.
 // It is Whole only if they agree that they are the ones to hold it, and each has all of its part: as of a
-// position, or if that is zero, with no change since.
+// position, or if that is zero, with no change since. A box that can't write counts only if none can.
 func FillOf(shares []*Share, key uint64, asOf object.Version) Fill {
 	if len(shares) == 0 {
 		return Fill{State: Silent}
+	}
+	able := slices.DeleteFunc(slices.Clone(shares), func(s *Share) bool { return s != nil && s.CannotWrite })
+	if len(able) > 0 {
+		shares = able
 	}
 	var sum Amounts
 	isCounted := true

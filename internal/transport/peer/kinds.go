@@ -190,7 +190,7 @@ func (k Kind) Part() string {
 	switch {
 	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindTurnedBack || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
-	case k >= KindOrder && k < KindParcel || k == KindGuesses || k == KindBooking || k == KindGossip || k == KindLessons:
+	case k >= KindOrder && k < KindParcel || k >= KindGuesses && k <= KindCannotWrite || k == KindGossip || k == KindLessons:
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"

@@ -4,4 +4,5 @@ package peer
 const (
 	KindGuesses Kind = 191 + iota
 	KindBooking
+	KindCannotWrite
 )

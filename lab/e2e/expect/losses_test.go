@@ -15,11 +15,13 @@ import (
 	"harborline.example/tidewater/lab/harness"
 )
 
-func TestABoxThatCannotWriteItsPackIsNeverWholeAndSparesTheUplink(t *testing.T) {
+func TestASiteWhoseOnlyBoxCannotWriteItsPackIsNeverWholeAndSparesTheUplink(t *testing.T) {
 	disk := harness.Mount(t, 200)
 	r := start(t)
 	match := r.publish("match/", 18, 30_000)
-	r.boxes[0].Stop()
+	for _, b := range r.boxes {
+		b.Stop()
+	}
 	r.startWithoutPack(r.boxes[0], disk)
 	before := r.objectBytesSent()
 	r.refuses("lapsed", "expect", "match/", "--sites", venue, "--for", "20s", "--wait")
@@ -28,7 +30,47 @@ func TestABoxThatCannotWriteItsPackIsNeverWholeAndSparesTheUplink(t *testing.T) 
 	}
 	disk.Unseal("demand")
 	r.expect("match/")
+	r.servesInACut(r.boxes[:1], match)
+}
+
+func TestSiteMatesHoldThePartOfABoxThatCannotWriteItsPack(t *testing.T) {
+	disk := harness.Mount(t, 200)
+	r := start(t)
+	match := r.publish("match/", 18, 30_000)
+	r.boxes[0].Stop()
+	r.startWithoutPack(r.boxes[0], disk)
+	before := r.objectBytesSent()
+	r.must("expect", "match/", "--sites", venue, "--for", "3m", "--wait")
+	if sent := r.objectBytesSent() - before; sent > 20*18*30_000 {
+		t.Errorf("%.0f bytes were sent for a disk that keeps none", sent)
+	}
 	r.servesInACut(r.boxes, match)
+}
+
+func TestSiteMatesHoldThePartOfABoxWhoseFileSystemHasTurnedReadOnly(t *testing.T) {
+	disk := harness.Mount(t, 200)
+	r := start(t)
+	r.boxes[0].Stop()
+	disk.Take(r.boxes[0])
+	r.boxes[0].Start()
+	r.boxes[0].AwaitReady()
+	disk.Abort()
+	match := r.publish("match/", 18, 30_000)
+	r.must("expect", "match/", "--sites", venue, "--for", "3m", "--wait")
+	r.servesInACut(r.boxes[1:], match)
+}
+
+func TestAWaitFindsRotThatNoReadHasMet(t *testing.T) {
+	r := start(t)
+	match := r.publish("match/", 24, mb)
+	r.expect("match/")
+	rot(t, r.boxes[0])
+	r.must("expect", "match/", "--wait")
+	r.boxes[0].Kill() // so that it serves nothing from memory
+	r.Cut(venue)
+	r.boxes[0].Start()
+	r.boxes[0].AwaitReady()
+	r.serves(r.boxes[:1], match)
 }
 
 func TestFilesThatReleasesHaveDroppedCrowdOutNoneOfTheCurrentOne(t *testing.T) {

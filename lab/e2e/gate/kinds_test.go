@@ -117,6 +117,7 @@ func allKinds(certificate func() string) map[string]kind {
 	kinds["admin DELETE /v1/upgrade"] = kind{prepare: always(admin("DELETE /v1/upgrade", "")), later: then(admin("DELETE /v1/upgrade", ""))}
 	kinds["admin PUT /v1/expectations"] = kind{prepare: always(expect(1)), later: then(expect(2))}
 	kinds["admin DELETE /v1/expectations"] = kind{prepare: after(expect(1), admin("DELETE /v1/expectations?prefix={bucket}/", "")), later: then(expect(2))}
+	kinds["admin POST /v1/expectations/check"] = kind{prepare: after(expect(1), admin("POST /v1/expectations/check?prefix={bucket}/", "")), later: then(expect(2))}
 	addS3Setting(kinds, "atObject", "/{bucket}/k", "tagging", tags)
 	for route, body := range map[string]string{
 		"PUT /v1/retention/{bucket}":                `{"keep_versions": %d}`,
