@@ -58,6 +58,7 @@ func (s *step) linkRun(run []object.Record) {
 	var parts []object.Part
 	for _, part := range run {
 		s.refer(part.Name, part.Version)
+		s.chargeToLostFound(part)
 		parts = append(parts, object.Part{Version: part.Version, Size: part.Size})
 		link.Size += part.Size
 	}

@@ -175,6 +175,45 @@ func TestPartsOfUnknownFateAreJoinedInLostAndFoundAsFarAsTheyAreUnbroken(t *test
 	s.hasNoStagingRows()
 }
 
+func TestAnUploadThatAnElectionHasBrokenLeavesItsQuotaToTheNextTry(t *testing.T) {
+	const parts = 7
+	s := newSiteOf(t, Format6)
+	s.configure(object.BucketChange{QuotaBytes: new(int64((parts + 1) * filmPartBytes))})
+	s.beginFilm("match", nil).add(parts)
+	s.order(Command{Op: OpLead})
+	s.wait(25 * time.Hour)
+	s.sweepAll()
+	if own, lost := s.Usage("app").Bytes, s.Usage(object.LostFound).Bytes; own != 0 || lost != parts*filmPartBytes {
+		t.Fatalf("the bucket uses %d bytes, and lost+found %d", own, lost)
+	}
+	s.beginFilm("match", nil).add(parts).publish()
+	s.serves(map[string]int64{"match": parts * filmPartBytes})
+	for _, rec := range s.List(object.LostFound+"/", "", anyCount) {
+		s.answers(s.order(Command{Op: OpErase, Record: rec}), 0)
+	}
+	s.countsBytes(parts * filmPartBytes)
+	if u := s.Usage(object.LostFound); u != (Usage{}) {
+		t.Errorf("an empty lost+found uses %+v", u)
+	}
+}
+
+func TestAFileInLostAndFoundCountsTowardItsBucketAgainOnceAReleaseUsesIt(t *testing.T) {
+	const size = 5000
+	s := newSiteOf(t, Format6)
+	file := s.stage("in-doubt", size)
+	s.order(Command{Op: OpLead})
+	s.wait(25 * time.Hour)
+	if own, lost := s.Usage("app").Bytes, s.Usage(object.LostFound).Bytes; own != 0 || lost != size {
+		t.Fatalf("the bucket uses %d bytes, and lost+found %d", own, lost)
+	}
+	s.answers(s.deploy(file), 0)
+	s.countsBytes(size)
+	for _, rec := range s.List(object.LostFound+"/", "", anyCount) {
+		s.answers(s.order(Command{Op: OpErase, Record: rec}), 0)
+	}
+	s.countsBytes(size)
+}
+
 func TestAnExcerptHasALargeVersionsLatestParts(t *testing.T) {
 	s := newSiteOf(t, Format6)
 	f := s.beginFilm("match", nil).add(maxExcerptParts + 1)

@@ -115,7 +115,7 @@ func (s *step) count(r object.Record, sign int64) {
 	if cost(r) == 0 && !r.Upload.IsEncoded() {
 		return
 	}
-	bucket := r.Name.Bucket()
+	bucket := s.chargedBucket(&r)
 	u, _ := s.usageOf(bucket)
 	u.Bytes += sign * cost(r)
 	if r.Upload.IsEncoded() && r.Origin == nil {

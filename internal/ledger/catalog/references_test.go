@@ -174,6 +174,9 @@ func TestNoHistoryOfStagingsAndReleasesLosesAFileOrLeavesOneBehind(t *testing.T)
 					}
 				}
 			}
+			if u := c.Usage(object.LostFound); u != (Usage{}) {
+				t.Errorf("once all is erased lost+found uses %+v", u)
+			}
 			if u := c.Usage("app"); u != (Usage{}) || c.Summary().Bytes != 0 || len(c.Stagings("")) > 0 {
 				t.Errorf("once all is erased the bucket uses %+v, and the floor %d bytes", u, c.Summary().Bytes)
 			}

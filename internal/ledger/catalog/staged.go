@@ -39,6 +39,8 @@ func (s *step) refer(name object.Name, v object.Version) object.Version {
 	if references == 0 {
 		r, _ := get[object.Record](&s.View, records, numberKey(v))
 		s.Delete(due, dueKey(r.ElapsedMs, r))
+	} else {
+		s.chargeToOwnBucket(v)
 	}
 	s.Put(staged, nameKey(name, v), encodeRow(references+1))
 	return v
@@ -65,6 +67,7 @@ func (s *step) discard(name object.Name, v object.Version) bool {
 	s.Delete(staged, nameKey(name, v))
 	s.Delete(due, dueKey(r.ElapsedMs, r))
 	s.noteDiscarded(name, v)
+	s.chargeToOwnBucket(v)
 	s.unstore(r)
 	return true
 }

@@ -38,5 +38,6 @@ func (s *step) linkInLostFound(file object.Record) {
 	link.Name = object.LostFoundName(string(file.Name), file.Version, file.Upload)
 	link.Encoded = object.Encoded{}
 	s.link(link, object.Record{}, object.Record{})
+	s.chargeToLostFound(file)
 	s.countLinks(object.LostFound, 1)
 }
