@@ -14,7 +14,8 @@ Now a holder that lacks most of a short copyset gives it up after 15 s below 1.5
 | --- | --- |
 | Give up whatever won't be done in a minute. | Every large disk would be copied twice, on any link. |
 | Give up whatever is slow. | Tried. Where the thin link was the sources', two successors shared it: 29 MB crossed for 10, and nothing was whole in time. |
-| **Give up only if sources in three sites are all slow.** | Chosen. A box with only one short copyset still waits for its link. |
+| **Give up only if sources in three sites are all slow.** | Chosen at first. A box with only one short copyset still waited for its link, and three slow sources made it give up in vain. |
+| **Try the link,** with 3 s of filler from other sites. | Replaced that. It is thin unless it brings three times what the refill does. The count of sites is left for when no other site can be asked, as beside 0.3.0. To pull a real version instead would need one of the right size, whose nearest copy is in the right site. |
 | Give up a copyset that lacks one version. | In an overload every late publish would move a whole copyset. So it must lack half, and the work at most doubles. |
 
 ## An old version, 11.1 s after the acknowledgement

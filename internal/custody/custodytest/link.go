@@ -87,6 +87,28 @@ func (n *Network) overUplink(name roster.Box, serve peer.Handler) peer.Handler {
 	}
 }
 
+// A throttledFiller has the bytes with which a box tries its link cross the same links as chunks do. Carried counts them.
+type throttledFiller struct {
+	peer.Network
+	network *Network
+}
+
+func (t throttledFiller) Call(ctx context.Context, to roster.Box, m peer.Message) (peer.Reply, error) {
+	reply, err := t.Network.Call(ctx, to, m)
+	if m.Kind != peer.KindFiller {
+		return reply, err
+	}
+	t.network.mu.Lock()
+	links := []*Link{t.network.uplinks[to], t.network.downlinks[t.Self().Box]}
+	t.network.mu.Unlock()
+	for _, link := range links {
+		if link != nil && !sleep.For(ctx, time.Until(link.queue(int64(len(reply.Body))))) {
+			return peer.Reply{}, ctx.Err()
+		}
+	}
+	return reply, err
+}
+
 type throttledWriter struct {
 	ctx  context.Context
 	link *Link

@@ -128,7 +128,7 @@ func (n *Network) start(m roster.Member, from Backup) {
 	}
 	b.Disk.Before(func(op, path string) { n.stepping(m.Box, op, path) })
 	cfg := repair.Config{
-		Net: b.Net, Ledger: b.view, Floor: b.Floor, Pull: n.throttled(m.Box, b.pull),
+		Net: throttledFiller{Network: b.Net, network: n}, Ledger: b.view, Floor: b.Floor, Pull: n.throttled(m.Box, b.pull),
 		Demote: func(object.Record, func(int) ([]byte, error)) { n.stepping(m.Box, "counted", "") },
 	}
 	if from.demand != nil {

@@ -83,7 +83,7 @@ type Repairer struct {
 	life context.Context
 	stop context.CancelFunc
 
-	stockWake, passWake, planWake, collectWake, resolveWake, announceWake, orphanWake chan struct{}
+	stockWake, passWake, planWake, collectWake, resolveWake, announceWake, orphanWake, trialWake chan struct{}
 	// These have a token for each piece of such work that is under way.
 	verifying, counting, bundlesIn, bundlesOut chan struct{}
 	fetching                                   *copySlots
@@ -113,7 +113,8 @@ type Repairer struct {
 	// wasInMinority is when the box last seemed to be on the small side of a cut.
 	wasInMinority time.Time
 	// foundThin is when its own link last seemed to hold a repair up.
-	foundThin time.Time
+	foundThin  time.Time
+	slowRefill slowRefill
 	// hadLeader is when this box last had one, or else its start.
 	hadLeader time.Time
 	// paidAt is when the copies that have begun at each pace will have been paid for.
@@ -153,6 +154,7 @@ func New(cfg Config) *Repairer {
 		resolveWake:    make(chan struct{}, 1),
 		announceWake:   make(chan struct{}, 1),
 		orphanWake:     make(chan struct{}, 1),
+		trialWake:      make(chan struct{}, 1),
 		verifying:      make(chan struct{}, maxVerifying),
 		counting:       make(chan struct{}, maxCounting),
 		bundlesIn:      make(chan struct{}, maxBundles),
@@ -191,6 +193,7 @@ func New(cfg Config) *Repairer {
 	handle(rp, peer.KindMove, rp.recordMove)
 	handle(rp, peer.KindStandIn, rp.standIn)
 	handle(rp, peer.KindAskUnnamed, rp.listUnnamed)
+	handle(rp, peer.KindFiller, rp.answerFiller)
 	cfg.Ledger.Watch(rp.observe)
 	cfg.Floor.OnRot(rp.noteRot)
 	cfg.Floor.OnSeal(func(label store.Label) { rp.noteUnbound(label, rp.catalogues.Load()) })
@@ -210,6 +213,7 @@ func (rp *Repairer) Run(ctx context.Context) error {
 		rp.offerOrphans,
 		rp.watch,
 		rp.reportToStewards,
+		rp.tryOwnLink,
 		rp.recruitWhileLeaderless,
 		rp.passOnSilence,
 		rp.workAsSteward,

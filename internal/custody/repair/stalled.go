@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -19,7 +18,7 @@ const (
 	stalledFor       = time.Minute
 	slowestBytesPerS = 16_000
 	// While a copyset is short of copies and its holder lacks most of it, that is shortStalledFor and shortSlowestBytesPerS.
-	// So the floor waits for no thin link, and a successor fetches at most twice what was left. That needs a sign, within
+	// So the floor waits for no thin link, and a successor fetches at most twice what was left. That needs a finding, within
 	// stalledFor, that the thin link is this box's own. Only a copyset's first shortStalledFormers holders are in such a hurry.
 	shortStalledFor       = 15 * time.Second
 	shortSlowestBytesPerS = spareBytesPerS
@@ -58,24 +57,25 @@ func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bo
 	return isStuck && len(h.set.Former) < maxStalledFormers || isHeldUp && len(h.set.Former) < shortStalledFormers
 }
 
-// noteSlowLocked finds the holdings that are short and slow. If they have sources in more sites than
-// one copyset has, the thin link is taken to be this box's. If it were a source's, a successor would only add to its load.
+// noteSlowLocked finds the holdings that are short and slow, and has this box's link tried if there are any.
 func (rp *Repairer) noteSlowLocked() {
 	now := progress{at: time.Now(), bytes: rp.arrived.bytes.Load()}
-	var sites []roster.Site
+	var refill slowRefill
 	for _, h := range rp.unsettled {
 		h.isSlow = h.shortProgress.isBelow(shortSlowestBytesPerS, shortStalledFor, now, h.bytesToHalf > 0, h.changed)
 		if !h.isSlow {
 			continue
 		}
-		for _, m := range rp.answeringLocked(h.set.Holders) {
-			if m.Box != rp.self.Box && !slices.Contains(sites, m.Site) {
-				sites = append(sites, m.Site)
+		refill.bytesPerS = max(refill.bytesPerS, (now.bytes-h.shortProgress.bytes)/int64(now.at.Sub(h.shortProgress.at)/time.Second))
+		for _, m := range rp.answeringLocked(h.set.Names()) {
+			if m.Box != rp.self.Box && !slices.Contains(refill.sources, m.Site) {
+				refill.sources = append(refill.sources, m.Site)
 			}
 		}
 	}
-	if len(sites) >= custody.FloorBoxes {
-		rp.foundThin = now.at
+	rp.slowRefill = refill
+	if len(refill.sources) > 0 {
+		wake(rp.trialWake)
 	}
 }
 

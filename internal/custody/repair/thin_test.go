@@ -213,3 +213,32 @@ func TestAHolderOnAThinLinkKeepsACopysetOfWhichItLacksLittle(t *testing.T) {
 		expectCarriedOnce(t, link, len(records))
 	})
 }
+
+func TestTheFloorIsWholeInTimeThoughAWipedBoxOnAFullLinkHasOnlyOneCopyset(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		records := publishOn(t, n, 120, clipBytes, "s0-0", "s1-0", "s2-0")
+		n.Throttle("s2-0", 200_000)
+		n.Wipe("s2-0")
+		time.Sleep(deadline)
+		for _, rec := range records {
+			n.ExpectFloor(rec)
+		}
+	})
+}
+
+func TestAWipedBoxKeepsItsCopysetsWhenItIsTheSourcesInThreeSitesThatAreSlow(t *testing.T) {
+	scenario(t, 6, 1, func(t *testing.T, n *custodytest.Network) {
+		const bytesPerS = 200_000
+		records := publishOn(t, n, 40, clipBytes, "s0-0", "s1-0", "s2-0")
+		records = append(records, publishOn(t, n, 40, clipBytes, "s0-0", "s2-0", "s3-0")...)
+		link := n.ThrottleSources(bytesPerS, "s0-0", "s1-0", "s3-0")
+		n.Wipe("s2-0")
+		time.Sleep(crossing(len(records), bytesPerS))
+		for _, rec := range records {
+			if !slices.Contains(n.Holding(rec), "s2-0") {
+				t.Fatalf("version %d has moved to %v", rec.Version, n.Holding(rec))
+			}
+		}
+		expectCarriedOnce(t, link, len(records))
+	})
+}

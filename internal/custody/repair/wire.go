@@ -104,7 +104,7 @@ func (rp *Repairer) awaitReach(ctx context.Context, box roster.Box) error {
 
 func (rp *Repairer) message(kind peer.Kind, request any) peer.Message {
 	class := peer.Urgent
-	if kind == peer.KindBundle || kind == peer.KindVouch || kind == peer.KindInventory || kind == peer.KindSalvage {
+	if kind == peer.KindBundle || kind == peer.KindVouch || kind == peer.KindInventory || kind == peer.KindSalvage || kind == peer.KindFiller {
 		class = peer.Bulk // lists and chunks can be long
 	}
 	return peer.Message{Kind: kind, Class: class, Body: wire.Encode(rp.withSubject(request))}

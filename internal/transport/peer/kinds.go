@@ -88,6 +88,7 @@ const (
 	KindStandIn
 	KindLetter
 	KindSilence
+	KindFiller
 )
 
 // Reads and placement.
@@ -194,7 +195,7 @@ func (k Kind) Part() string {
 		return "placement"
 	case k == KindLedgerAdopt:
 		return "ledger"
-	case k >= KindCustodyProbe && k <= KindSilence:
+	case k >= KindCustodyProbe && k <= KindFiller:
 		return "custody"
 	case k == KindForward:
 		return "relayed"
