@@ -4,8 +4,11 @@
 
 **Showed.** In simulation, the holder ignored a question in a cut. Only its home was heard in the second for which that healed. In the next cut it had 1 s, and not the 2.5 s that finding another home may take. So a read may get an older version, marked stale.
 
-**Cause.** The longer wait is only for a box that has ignored no question since it was last heard.
+**Cause.** The longer wait was only for a box that had ignored no question since it was last heard.
 
-**Open.** 0.2.0 noted each home's silences, and its longer waits used up a read that met two lost homes in turn. That rule went, and bringing back a part of it was not tried. No new version is owed, since the holder has not been in reach for 10 s.
+**Fix.** The longer wait is given again if a NAT relay has been heard since the holder last ignored a question, and ignores one now. Each loss then costs one such wait, and a dead holder whose NAT relays answer costs none.
+0.2.0 noted each home's silences, and its longer waits used up a read that met two lost homes in turn.
 
-**Test.** `TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween` in `internal/read/locate` is expected to fail.
+**Test.** `TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween` and `TestADeadHolderWhoseNATRelaysAnswerIsWaitedForOnlyAtTheOnset` in `internal/read/locate`.
+
+**Cost.** Up to two empty questions, each time that a silent holder behind NAT is asked again.

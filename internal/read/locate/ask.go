@@ -3,6 +3,7 @@ package locate
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,6 +122,10 @@ func (l *Locator) jam(asked time.Time) time.Duration {
 func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (answer, error) {
 	asked := time.Now()
 	active := func() bool { return l.Net.Link(box).Heard.After(asked) }
+	natRelays := l.natRelaysHeardSinceIgnored(box)
+	hasLostNATRelay := func() bool {
+		return slices.ContainsFunc(natRelays, func(natRelay roster.Box) bool { return !l.Net.Link(natRelay).Heard.After(asked) })
+	}
 	var isStillQueued atomic.Bool
 	calling, cancel := l.withPatience(ctx, box, func(patience, waited time.Duration) time.Duration {
 		if waited >= patience && l.isFar(box) && l.Queued(box, asked) {
@@ -130,10 +135,16 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 		if active() {
 			return activePeerFactor * patience
 		}
-		return patience + l.benefitOfTheDoubt(box, patience)
+		if l.Net.Link(box).Ignored.IsZero() || hasLostNATRelay() {
+			return patience + l.benefitOfTheDoubt(box, patience)
+		}
+		return patience
 	})
 	defer cancel()
 
+	for _, natRelay := range natRelays { // an empty question, so that one which is still there is heard
+		go l.exchange(calling, natRelay, peer.Message{Direct: true, Body: wire.Encode(question{})})
+	}
 	request := peer.Message{Direct: true, Body: wire.Encode(q)}
 	refused := false
 	for pause := firstRetry; calling.Err() == nil; pause = min(2*pause, time.Second) {
@@ -167,9 +178,25 @@ func (l *Locator) awaitHeal(ctx context.Context, box roster.Box) {
 	}
 }
 
-// benefitOfTheDoubt is the further time that a box has, unless it has already ignored a question.
+// natRelaysHeardSinceIgnored lists those of a hidden box's NAT relays that have been heard since it last ignored a question.
+// If one is silent now, that is a new loss, and the box has had no time yet to be reached through another.
+func (l *Locator) natRelaysHeardSinceIgnored(box roster.Box) (heard []roster.Box) {
+	ignored := l.Net.Link(box).Ignored
+	member, _ := l.Catalog.Roster().Lookup(box)
+	if ignored.IsZero() || !member.Hidden() {
+		return nil
+	}
+	for _, natRelay := range member.Reach.Unpack().NATRelays {
+		if natRelay != "" && natRelay != l.self.Box && l.Net.Link(natRelay).Heard.After(ignored) {
+			heard = append(heard, natRelay)
+		}
+	}
+	return heard
+}
+
+// benefitOfTheDoubt is the further time that a box has at the onset of a silence.
 func (l *Locator) benefitOfTheDoubt(box roster.Box, patience time.Duration) time.Duration {
-	if !l.isFar(box) || !l.Net.Link(box).Ignored.IsZero() {
+	if !l.isFar(box) {
 		return 0
 	}
 	if member, _ := l.Catalog.Roster().Lookup(box); member.Hidden() {

@@ -2,13 +2,11 @@ package locate
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // firstSilence is how long a far box may ignore its first question, on idle links.
@@ -89,7 +87,6 @@ func TestASecondCutOfANATRelayIsWaitedForAgain(t *testing.T) {
 }
 
 func TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetween(t *testing.T) {
-	var symptom error
 	inTown(t, 6, func(t *testing.T, w *town) {
 		l := w.locators[reader]
 		w.cutOffWithNATRelays()
@@ -101,15 +98,24 @@ func TestASecondCutOfANATRelayIsWaitedForAgainThoughOnlyTheNATRelayWasHeardBetwe
 		}
 		time.Sleep(time.Second)
 		w.IsolateSites("s1", "s3")
-		began := time.Now()
-		_, err = l.askDirectly(t.Context(), firstHolder, nil)
-		took := time.Since(began)
-		if !errors.Is(err, errSilent) || took != firstSilence && took != l.Liveness.Patience() {
-			t.Fatalf("after %v: %v", took, err)
-		}
-		if took != firstSilence {
-			symptom = fmt.Errorf("the holder had only %v to be reached through another NAT relay", took)
+		w.mustGiveUp(t, firstHolder, firstSilence)
+		w.mustGiveUp(t, firstHolder, l.Liveness.Patience())
+	})
+}
+
+func TestADeadHolderWhoseNATRelaysAnswerIsWaitedForOnlyAtTheOnset(t *testing.T) {
+	inTown(t, 6, func(t *testing.T, w *town) {
+		l := w.locators[reader]
+		w.cutOffWithNATRelays()
+		w.Heal()
+		w.IsolateSites("s1")
+		w.mustGiveUp(t, firstHolder, firstSilence)
+		for range 4 {
+			if _, err := l.askDirectly(t.Context(), "s3-0", nil); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+			w.mustGiveUp(t, firstHolder, l.Liveness.Patience())
 		}
 	})
-	knownbug.Expect(t, "second-cut-of-a-home-gets-one-second", symptom)
 }

@@ -72,7 +72,7 @@ func (s *search) askStandIns() {
 		}
 		orphaned = append(orphaned, i)
 		if len(orphaned) <= maxWantsComputed {
-			s.orphans = append(s.orphans, orphan{want: i, set: set})
+			s.orphans = append(s.orphans, orphan{want: i, set: set, hasAskedPointers: s.askPointers(i, set)})
 			for _, box := range append(s.likelyStandIns(set), s.sweeps.found(set.ID)...) {
 				likely[box] = append(likely[box], i)
 			}

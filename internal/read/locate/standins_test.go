@@ -121,8 +121,7 @@ func TestInALargeNetworkAReaderFindsAnUnnamedCopyOnAnyBox(t *testing.T) {
 			for _, pointer := range sample[:custody.FloorBoxes] {
 				w.names[pointer] = []roster.Box{w.holder.Box}
 			}
-			_, _ = w.find(1) // which begins the sweep
-			time.Sleep(time.Second)
+			w.mustFindTheHolder(t)
 			w.mustFindTheHolder(t)
 		})
 	}
