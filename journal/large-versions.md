@@ -60,8 +60,6 @@ Six `put`s of 300 MB at once took their box to 209 MB. Small publishes beside th
 2. A `put` whose own box dies begins again from the start.
 3. An origin's first reader waits for the whole fetch.
 4. Only the first part inherits the demand for the version before.
-5. In a cut, S3's ranges and `HEAD` get no older version in the place of a large one, and no large one in the place of a newer.
-6. A box that lacks the records of more than a version's last 64 parts can't serve those by an excerpt.
 
 ## The details, as built in 0.4.0
 
@@ -70,4 +68,4 @@ A version of over 256 MiB has no file. Its record lists **parts** of up to 16 Mi
 
 - A `PUT` tries a part again for 30 s. A box has memory for four such parts, and any others get one try.
 - A refused or broken upload's parts are erased at once, and a dead box's after 40 s, or 80 minutes if multipart. After an election they go to [`lost+found`](../docs/guides/lost-and-found.md) instead.
-- A read that suspects a cut makes sure of its next 32 parts. A loss beyond those breaks it off.
+- A read that has reason to doubt [makes sure of every part](all-the-parts.md).

@@ -19,6 +19,16 @@ func (l *Ledger) Excerpt(topic object.Topic, urgency object.Urgency) *object.Exc
 	return l.excerpts.Excerpt(topic, urgency)
 }
 
+// ToldParts gives a page of a large version's parts, or nil unless a trusted box has sent it to this one. Do not modify them.
+func (l *Ledger) ToldParts(rec *object.Record, page int) []object.Record {
+	return l.excerpts.ToldParts(rec, page)
+}
+
+// AskForParts returns when ToldParts or the catalogue has a page, or no trusted box answers any more, or ctx ends.
+func (l *Ledger) AskForParts(ctx context.Context, rec *object.Record, page int) {
+	l.excerpts.AskForParts(ctx, rec, page)
+}
+
 // Overruling is the position of any excerpt that a read of a topic would go back from, if it went
 // by x, or by the catalogue if that is nil. Otherwise it is zero.
 func (l *Ledger) Overruling(topic object.Topic, x *object.Excerpt) object.Version {

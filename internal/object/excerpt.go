@@ -38,6 +38,8 @@ type Topic struct {
 	// ChangedAfter for the names that have changed since a position.
 	IsForTerms   bool    `cbor:"5,keyasint,omitempty"`
 	ChangedAfter Version `cbor:"6,keyasint,omitempty"`
+	// PartsPage asks only for one page of the parts of the large version that Version names.
+	PartsPage int `cbor:"7,keyasint,omitempty"`
 }
 
 // Names lists all of a topic's.
@@ -116,7 +118,7 @@ type Excerpt struct {
 	Entries []ExcerptEntry `cbor:"3,keyasint"`
 	// Numbered is the topic's version, unless that is erased or never was.
 	Numbered Record `cbor:"4,keyasint,omitzero"`
-	// Staged are the versions that have those records' bytes, in each encoding.
+	// Staged are the versions that have those records' bytes, in each encoding, but for parts. Or they are a page of those.
 	Staged []Record `cbor:"5,keyasint,omitempty"`
 	// Spans lead back from AsOf to the asker's history span. They show which ledger this is of.
 	Spans []HistorySpan `cbor:"6,keyasint,omitempty"`

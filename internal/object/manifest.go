@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -78,6 +79,34 @@ func (m Manifest) Cut(span Span) iter.Seq2[Version, Span] {
 			}
 		}
 	}
+}
+
+// PartsPerPage of a Manifest's parts, in its order, are sent together to a box that is behind. That is about 50 KB. The first page is 1.
+const PartsPerPage = 256
+
+// Page lists the versions of one page's parts.
+func (m Manifest) Page(page int) (versions []Version) {
+	index := 0
+	for _, part := range m.Parts() {
+		if 1+index/PartsPerPage == page {
+			versions = append(versions, part.Version)
+		}
+		index++
+	}
+	return versions
+}
+
+// PagesBeyond lists the pages that have a part of a span whose version is beyond a position. An empty span is as in Cut.
+func (m Manifest) PagesBeyond(position Version, span Span) (pages []int) {
+	index := 0
+	for begins, part := range m.Parts() {
+		isInSpan := begins+part.Size > span.Offset && begins < max(span.End(), span.Offset+1)
+		if page := 1 + index/PartsPerPage; isInSpan && part.Version > position && !slices.Contains(pages, page) {
+			pages = append(pages, page)
+		}
+		index++
+	}
+	return pages
 }
 
 // IsLarge reports whether the record's bytes are those of its Manifest's parts.

@@ -2,12 +2,9 @@ package read
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
@@ -17,14 +14,9 @@ import (
 // A read of a large version is chosen, sought and begun as a read of the part in which it starts.
 // The other parts follow, one at a time.
 
-const (
-	// The next part is asked for when followBytes of one are left, so that its first round trips
-	// don't leave the link idle.
-	followBytes = 2 << 20
-	// partsConfirmed bounds what a read makes sure of before its headers, so that a seek in the
-	// largest version costs no more than in another.
-	partsConfirmed = 32
-)
+// The next part is asked for when followBytes of one are left, so that its first round trips
+// don't leave the link idle.
+const followBytes = 2 << 20
 
 var errErased = object.Refuse(object.NotNow, "the version was erased while it was being read")
 
@@ -32,44 +24,73 @@ var errErased = object.Refuse(object.NotNow, "the version was erased while it wa
 type laterParts struct {
 	manifest object.Manifest
 	span     object.Span
+	known    *partRecords
 }
 
 // take gives the next part's share of the span. It reports false if that part has no record.
-func (l *laterParts) take(known *partRecords) (want locate.Want, ok bool) {
+func (l *laterParts) take() (want locate.Want, ok bool) {
 	for version, span := range l.manifest.Cut(l.span) {
 		l.span = object.Span{Offset: l.span.Offset + span.Length, Length: l.span.Length - span.Length}
-		return known.want(version, span)
+		return l.known.want(version, span)
 	}
 	return want, false
 }
 
-// partRecords finds parts in the catalogue, or in the excerpt that a read goes by, which may be nil.
+// partRecords finds parts among those that a trusted box has told a late one of, or else in the catalogue.
 type partRecords struct {
 	catalog Catalog
-	excerpt *object.Excerpt
+	told    map[object.Version]*object.Record
+	// isLate is set if the read goes by an excerpt.
+	isLate bool
 }
 
 func (p *partRecords) want(version object.Version, span object.Span) (want locate.Want, ok bool) {
 	want.Span = span
-	want.Record, ok = lookup(p.catalog, p.excerpt, version)
-	if p.excerpt != nil {
+	if part := p.told[version]; part != nil {
+		want.Record = *part
+		ok = true
+	} else {
+		want.Record, ok = p.catalog.Lookup(version)
+	}
+	if p.isLate {
 		want.Also = slices.Clone(want.Record.Holders) // the box may not know where it has moved to
 	}
 	return want, ok
 }
 
-// hasHeardOf is false if the box is so far behind that a read would come to a part that it can't find.
-func (p *partRecords) hasHeardOf(later laterParts) bool {
-	if p.excerpt == nil {
-		return true
+// partRecordsOf reports false if the box is so far behind that it can't find every part of a span.
+func (s *seeker) partRecordsOf(rec *object.Record, span object.Span) (_ *partRecords, hasAll bool) {
+	p := &partRecords{catalog: s.Catalog, isLate: s.excerpt != nil}
+	if !p.isLate {
+		return p, true
 	}
-	position := p.catalog.Position()
-	for version := range later.manifest.Cut(later.span) {
-		if version > position && p.excerpt.StagedAt(version) == nil {
-			return false
+	p.told = map[object.Version]*object.Record{}
+	for _, page := range rec.Manifest.PagesBeyond(s.Catalog.Position(), span) {
+		parts := s.Catalog.ToldParts(rec, page)
+		if parts == nil {
+			return nil, false
+		}
+		for i := range parts {
+			p.told[parts[i].Version] = &parts[i]
 		}
 	}
-	return true
+	return p, true
+}
+
+// learnParts has a late box ask for the records that a read of a large version needs, and reports whether it has them all.
+func (s *seeker) learnParts(ctx context.Context, q *api.Query, rec *object.Record, limit time.Duration) (hasAll bool) {
+	span := object.Span{Length: rec.Size}
+	if !q.OnePartOfMany {
+		_, span = s.spansOfLarge(q, rec)
+	}
+	_ = s.within(ctx, s.began, limit, func(ctx context.Context) error { // what has come is the answer
+		for _, page := range rec.Manifest.PagesBeyond(s.Catalog.Position(), span) {
+			s.Catalog.AskForParts(ctx, rec, page)
+		}
+		return nil
+	})
+	_, hasAll = s.partRecordsOf(rec, span)
+	return hasAll
 }
 
 // An anchor is the latest of the parts that a read has yet to look up in the catalogue. Voters that
@@ -82,7 +103,7 @@ type anchor struct {
 
 func (p *partRecords) anchorOf(later laterParts) (a anchor) {
 	for version := range later.manifest.Cut(later.span) {
-		if p.excerpt == nil || p.excerpt.StagedAt(version) == nil {
+		if p.told[version] == nil {
 			a.version = max(a.version, version)
 		}
 	}
@@ -96,79 +117,93 @@ func (a anchor) holdsIn(c Catalog) bool {
 	return part.Upload == a.upload
 }
 
-func (s *seeker) partRecords() *partRecords {
-	return &partRecords{catalog: s.Catalog, excerpt: s.excerpt}
+// spansOfLarge gives what a client is sent of a large version, and what must be in reach for that.
+func (s *seeker) spansOfLarge(q *api.Query, rec *object.Record) (sent, needed object.Span) {
+	sent = object.Span{Length: rec.Size}
+	if q.Span != nil {
+		sent = s.spanOf(q, rec)
+	}
+	needed = sent
+	needed.Offset = min(sent.Offset, rec.Size-1) // an empty span may lie past the last part
+	if q.Peek {
+		needed.Length = min(sent.Length, 1)
+	}
+	return sent, needed
 }
 
 // fillLarge is fill for a large version's plain bytes.
-func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record) (ok bool) {
+func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record, whole bool) (ok bool) {
 	c.way = way{}
 	c.version = rec.Version
-	c.span = object.Span{Length: rec.Size}
-	if q.Span != nil {
-		c.span = s.spanOf(q, rec)
+	c.isWhole = whole
+	c.later = laterParts{manifest: rec.Manifest}
+	c.span, c.later.span = s.spansOfLarge(q, rec)
+	c.mustReach = c.later.span
+	if whole {
+		c.mustReach = object.Span{Length: rec.Size}
 	}
-	c.later = laterParts{manifest: rec.Manifest, span: c.span}
-	c.later.span.Offset = min(c.span.Offset, rec.Size-1) // an empty span may lie past the last part
-	if q.Peek {
-		c.later.span.Length = min(c.span.Length, 1)
-	}
-	known := s.partRecords()
-	if !known.hasHeardOf(c.later) {
+	c.later.known, ok = s.partRecordsOf(rec, c.mustReach)
+	if !ok {
 		return false
 	}
-	c.needs, ok = c.later.take(known)
+	c.needs, ok = c.later.take()
+	if !whole {
+		c.mustReach = c.later.span
+	}
 	return ok
 }
 
-// confirmLaterParts fails with locate.ErrUnreachable if one of the next parts is behind a cut. It
-// asks only where a cut is to be suspected.
-func (s *seeker) confirmLaterParts(ctx context.Context, c *choice, fresh bool, limit time.Duration) error {
-	doubtful, err := s.doubtfulParts(c.later, fresh)
-	if len(doubtful) > 0 {
-		err = s.within(ctx, s.began, limit, func(ctx context.Context) error { return s.findAll(ctx, doubtful) })
+// A largeChoice tells the choices of large versions apart.
+type largeChoice struct {
+	version object.Version
+	isWhole bool
+}
+
+// serveParts is serve for a choice that needs more than its first part. It makes sure of the others while it fetches the first bytes.
+func (s *seeker) serveParts(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
+	doubtful, err := s.doubtfulParts(c, fresh)
+	confirmed := make(chan error, 1)
+	if len(doubtful) == 0 {
+		confirmed <- err
+	} else {
+		asking, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			confirmed <- s.within(asking, s.began, limit, func(ctx context.Context) error { return s.Locator.FindAll(ctx, doubtful) })
+		}()
 	}
-	if errors.Is(err, locate.ErrUnreachable) {
-		s.stalled = append(s.stalled, c.needs.Record.Version) // or the next search would find the first part, and choose this again
+	if err := s.serveStart(ctx, q, a, c, fresh, limit); err != nil {
+		return err
+	}
+	err = <-confirmed
+	if isMiss(err) && !isStall(err) { // or the next search would find the first part, and choose this again
+		s.broken = append(s.broken, largeChoice{version: c.version, isWhole: c.isWhole})
+	}
+	if err != nil {
+		discard(a)
 	}
 	return err
 }
 
-func (s *seeker) doubtfulParts(later laterParts, fresh bool) (doubtful []locate.Want, _ error) {
-	known := s.partRecords()
-	seen := 0
-	for version, span := range later.manifest.Cut(later.span) {
-		want, ok := known.want(version, span)
+// doubtfulParts lists those that the box lacks, unless it has no reason to suspect a cut, and has lately had a sign of their holders.
+func (s *seeker) doubtfulParts(c *choice, fresh bool) (doubtful []locate.Want, _ error) {
+	for version, span := range c.later.manifest.Cut(c.mustReach) {
+		want, ok := c.later.known.want(version, span)
 		if !ok {
 			return nil, locate.ErrUnreachable
 		}
-		isSuspect := !fresh || s.Locator.AllHoldersSuspect(want.Record)
-		if isSuspect && !s.Locator.OnBox(want.Record, want.Span) {
+		isSure := fresh && !c.found && s.Locator.LatelyInReach(want.Record) && !s.Locator.AllHoldersSuspect(want.Record)
+		if !isSure && !s.Locator.OnBox(want.Record, want.Span) {
 			doubtful = append(doubtful, want)
-		}
-		seen++
-		if seen == partsConfirmed {
-			break
 		}
 	}
 	return doubtful, nil
 }
 
-func (r *Reader) findAll(ctx context.Context, wants []locate.Want) error {
-	searches, ctx := errgroup.WithContext(ctx)
-	for _, want := range wants {
-		searches.Go(func() error {
-			_, err := r.Locator.Find(ctx, want)
-			return err
-		})
-	}
-	return searches.Wait()
-}
-
 // beginParts is begin for a span that goes on past the part in which it starts.
 func (s *seeker) beginParts(ctx context.Context, q *api.Query, a *api.Answer, c *choice) error {
-	body := &partsBody{reader: s.Reader, ctx: ctx, patience: q.Patience, known: s.partRecords(), later: c.later}
-	body.anchor = body.known.anchorOf(c.later)
+	body := &partsBody{reader: s.Reader, ctx: ctx, patience: q.Patience, later: c.later}
+	body.anchor = c.later.known.anchorOf(c.later)
 	body.mustSave = a.Record.Previous != 0
 	if c.needs.Span.Length < object.StartBytes { // so that a seek across two parts takes one round trip
 		if err := body.askForNext(); err != nil {
@@ -206,7 +241,6 @@ type partsBody struct {
 	reader   *Reader
 	ctx      context.Context
 	patience time.Duration
-	known    *partRecords
 	anchor   anchor
 	// mustSave is set if there is a version to go back to. See endOnceSaved.
 	mustSave      bool
@@ -219,8 +253,8 @@ func (b *partsBody) askForNext() error {
 	if b.next.Body != nil || b.later.span.Length == 0 {
 		return nil
 	}
-	want, ok := b.later.take(b.known)
-	if !ok || !b.anchor.holdsIn(b.known.catalog) {
+	want, ok := b.later.take()
+	if !ok || !b.anchor.holdsIn(b.reader.Catalog) {
 		return errErased
 	}
 	b.next = openPart{Body: b.reader.Fetcher.Follow(b.ctx, want, b.patience), want: want, leftBytes: want.Span.Length}

@@ -50,6 +50,9 @@ type Catalog interface {
 	Advertised() object.Version
 	// Excerpt is the last that a trusted box has sent about a topic, or nil. It does not block.
 	Excerpt(object.Topic, object.Urgency) *object.Excerpt
+	// ToldParts gives a page of a large version's parts, if a trusted box has sent it. AskForParts returns when one has, or won't.
+	ToldParts(rec *object.Record, page int) []object.Record
+	AskForParts(ctx context.Context, rec *object.Record, page int)
 	// Overruling is the position of any excerpt that a read would go back from by a view, or zero. Nil is the box's own.
 	Overruling(object.Topic, *object.Excerpt) object.Version
 	// Shown is what any excerpts from beyond a position have said of a bucket.
@@ -214,6 +217,9 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	a.Record = step.Record
 	a.Stale = step.Stale || q.Version == 0 && s.Catalog.IsUnconfirmed(step.Record.Version)
 	a.Private = s.excerpt != nil && s.excerpt.IsPrivate(q.Name)
+	if e.ByExcerpt && step.Record.IsLarge() && !s.learnParts(ctx, q, &step.Record, step.Within) && s.Catalog.IsAnswered() {
+		return false, &setback{error: object.ErrTooFarBehind, lacksEntries: true, position: s.Catalog.Position()}
+	}
 	var c choice
 	err = locate.ErrUnreachable
 	if s.choose(&c, q, step) {

@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -110,7 +109,7 @@ func (s *seeker) seekAfterScout(ctx context.Context, q api.Query, newest object.
 }
 
 func (s *seeker) adopt(ahead *scout, q *api.Query, newest *object.Record) bool {
-	if ahead.err != nil || ahead.best == nil || ahead.foundBestChoice(q, newest) || slices.Contains(s.stalled, ahead.best.needs.Record.Version) {
+	if ahead.err != nil || ahead.best == nil || ahead.foundBestChoice(q, newest) || s.hasFailed(ahead.best) {
 		return false
 	}
 	s.best = ahead.best

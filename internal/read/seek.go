@@ -21,6 +21,8 @@ type seeker struct {
 	began time.Time
 	// stalled are the stored versions that were promised and not given, or were a last resort and failed.
 	stalled []object.Version
+	// broken are the choices of large versions of which some part has proved to be out of reach.
+	broken []largeChoice
 	// known is what the read goes by: the catalogue, or else excerpt.
 	known   version.Catalog
 	excerpt *object.Excerpt
@@ -89,7 +91,7 @@ func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
 		listed := map[bytes]bool{} // several releases may share a file
 		for c := range s.choices(q, newest) {
 			needed := bytes{version: c.needs.Record.Version, span: c.needs.Span}
-			if listed[needed] || slices.Contains(s.stalled, needed.version) {
+			if listed[needed] || s.hasFailed(&c) {
 				continue
 			}
 			listed[needed] = true
@@ -110,6 +112,12 @@ func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
 			yield(page)
 		}
 	}
+}
+
+// hasFailed reports whether the read passes over a choice.
+func (s *seeker) hasFailed(c *choice) bool {
+	isBroken := c.mustReach.Length > 0 && slices.Contains(s.broken, largeChoice{version: c.version, isWhole: c.isWhole})
+	return isBroken || slices.Contains(s.stalled, c.needs.Record.Version)
 }
 
 func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) error {

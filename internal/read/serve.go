@@ -12,9 +12,6 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// siteFirst is how long the site has to say that it has all of a read's bytes, before the holders are asked too. It is a few of its round trips.
-const siteFirst = 10 * time.Millisecond
-
 // bytesFirst is how long a read that is all start has for its bytes to come, before anyone is asked whether they will. They settle that by coming.
 const bytesFirst = 100 * time.Millisecond
 
@@ -29,11 +26,14 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
-	if c.later.span.Length > 0 {
-		if err := s.confirmLaterParts(ctx, c, fresh, limit); err != nil {
-			return err
-		}
+	if c.mustReach.Length > 0 {
+		return s.serveParts(ctx, q, a, c, fresh, limit)
 	}
+	return s.serveStart(ctx, q, a, c, fresh, limit)
+}
+
+// serveStart is serve for the stored version in which a choice begins.
+func (s *seeker) serveStart(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
 	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
@@ -76,7 +76,7 @@ func (s *seeker) beginWhileAsking(ctx context.Context, q *api.Query, a *api.Answ
 	}
 	isWorthAsking := func(ctx context.Context) bool {
 		if isUnsure {
-			ctx, cancel := context.WithTimeout(ctx, siteFirst)
+			ctx, cancel := context.WithTimeout(ctx, locate.SiteFirst)
 			defer cancel()
 			return !s.Locator.InSite(ctx, needs.Record, needs.Span)
 		}

@@ -15,8 +15,6 @@ const (
 	maxTraced = 288
 	// maxSpans bounds the elections that an excerpt reaches back across, at 20 bytes each.
 	maxSpans = 128
-	// maxExcerptParts are the last of a large version's, which a box that is a minute behind lacks.
-	maxExcerptParts = 64
 )
 
 // Excerpt gives all that the catalogue has about a topic. One view covers it, so it is all of one
@@ -27,8 +25,13 @@ func (c *Catalog) Excerpt(topic object.Topic, historyID uint64) *object.Excerpt 
 	c.store.View(func(v *tables.View) {
 		changes = mirrorOf(v).knownChanges()
 		x.AsOf = mirrorOf(v).summary.Mark.Position
-		x.Terms = termsOf(v, topic)
 		x.Spans = spansBackTo(v, historyID)
+		if topic.PartsPage != 0 {
+			x.Numbered, _ = at(v, topic.Name, topic.Version)
+			x.Staged = appendRecords(nil, v, x.Numbered.Manifest.Page(topic.PartsPage))
+			return
+		}
+		x.Terms = termsOf(v, topic)
 		release := x.Bucket(topic.Name.Bucket()).Settings.Release
 		steps := maxTraced
 		for _, name := range topic.Names() {
@@ -110,9 +113,12 @@ func excerptEntry(v *tables.View, name object.Name, steps *int) (entry object.Ex
 func appendStaged(staged []object.Record, v *tables.View, rec *object.Record) []object.Record {
 	versions := []object.Version{rec.Stored, rec.Encoded.Brotli, rec.Encoded.Gzip}
 	if rec.IsLarge() {
-		parts := slices.Sorted(rec.Files(object.Plain))
-		versions = append(versions[1:], parts[max(0, len(parts)-maxExcerptParts):]...)
+		versions = versions[1:]
 	}
+	return appendRecords(staged, v, versions)
+}
+
+func appendRecords(staged []object.Record, v *tables.View, versions []object.Version) []object.Record {
 	for _, version := range versions {
 		variant, found := get[object.Record](v, records, numberKey(version))
 		if found {

@@ -214,13 +214,19 @@ func TestAFileInLostAndFoundCountsTowardItsBucketAgainOnceAReleaseUsesIt(t *test
 	s.countsBytes(size)
 }
 
-func TestAnExcerptHasALargeVersionsLatestParts(t *testing.T) {
+func TestALargeVersionsPartsAreExcerptedOnlyByThePage(t *testing.T) {
 	s := newSiteOf(t, Format6)
-	f := s.beginFilm("match", nil).add(maxExcerptParts + 1)
+	f := s.beginFilm("match", nil).add(object.PartsPerPage + 1)
 	f.publish()
 	x := s.Excerpt(object.Topic{Name: "app/match"}, 0)
-	if len(x.Staged) != maxExcerptParts || x.StagedAt(f.parts[maxExcerptParts].Version) == nil {
-		t.Errorf("it has %d staged versions", len(x.Staged))
+	if len(x.Staged) != 0 {
+		t.Errorf("the name's excerpt has %d staged versions", len(x.Staged))
+	}
+	for page, want := range map[int]int{-1: 0, 1: object.PartsPerPage, 2: 1, 3: 0} {
+		got := s.Excerpt(object.Topic{Name: "app/match", Version: x.Entries[0].Newest.Version, PartsPage: page}, 0)
+		if len(got.Staged) != want || want > 0 && got.Staged[0].Version != f.parts[(page-1)*object.PartsPerPage].Version {
+			t.Errorf("page %d has %d parts, or the wrong ones", page, len(got.Staged))
+		}
 	}
 }
 

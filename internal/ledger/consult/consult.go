@@ -417,9 +417,7 @@ func (s *Service) note(e errand, h heard, began time.Time) {
 	about := e.about
 	close(about.asking)
 	about.asking = nil
-	if h.signed.After(s.answered) {
-		s.answered = h.signed
-	}
+	s.noteAnsweredLocked(h.signed)
 	x := h.excerpt
 	about.due = h.signed.Add(excerptLife / 2)
 	if x == nil || x.AsOf < e.question.Least || time.Now().After(x.Until) {
@@ -434,6 +432,12 @@ func (s *Service) note(e errand, h heard, began time.Time) {
 	s.foreseeLocked(x)
 	if about == &s.changing {
 		s.noteChangesLocked(x, position)
+	}
+}
+
+func (s *Service) noteAnsweredLocked(signed time.Time) {
+	if signed.After(s.answered) {
+		s.answered = signed
 	}
 }
 

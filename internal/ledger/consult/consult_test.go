@@ -52,6 +52,13 @@ func (c *shelf) Terms(topic object.Topic) object.Terms {
 
 func (c *shelf) Excerpt(topic object.Topic, _ uint64) *object.Excerpt {
 	x := &object.Excerpt{Topic: topic, AsOf: c.position, Terms: c.Terms(topic), Spans: []object.HistorySpan{{From: 1, Through: c.position}}}
+	if topic.PartsPage != 0 {
+		x.Numbered = film()
+		for _, v := range x.Numbered.Manifest.Page(topic.PartsPage) {
+			x.Staged = append(x.Staged, object.Record{Version: v})
+		}
+		return x
+	}
 	for _, name := range topic.Names() {
 		newest, _ := c.Newest(name)
 		x.Entries = append(x.Entries, object.ExcerptEntry{Newest: newest, Oldest: min(newest.Version, 1)})

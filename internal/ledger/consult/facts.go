@@ -19,6 +19,7 @@ const (
 	ofHost
 	ofBucket
 	ofTokens
+	ofParts // one page of a large version's
 )
 
 type fact struct {

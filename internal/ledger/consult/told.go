@@ -84,10 +84,15 @@ func (t *told) take(x, own *object.Excerpt, terms *knownTerms) (serial uint64, h
 	if t.bytes >= room {
 		return serial, room <= roomForTopics
 	}
-	t.lastTaken = time.Now()
-	t.addLocked(&kept{Excerpt: x, TermsHash: terms.hash, Facts: news, terms: terms})
-	t.wakeWriter()
+	t.keepLocked(&kept{Excerpt: x, TermsHash: terms.hash, Facts: news, terms: terms})
 	return t.serial, true
+}
+
+// keepLocked adds what has just come, and has it written.
+func (t *told) keepLocked(k *kept) {
+	t.lastTaken = time.Now()
+	t.addLocked(k)
+	t.wakeWriter()
 }
 
 func (t *told) addLocked(k *kept) {

@@ -25,6 +25,9 @@ type lag struct {
 	// settings are bucket b's in each excerpt, and not in their own catalogues.
 	settings atomic.Pointer[object.Bucket]
 	excerpts sync.Map // the last, by name
+	// pages has the parts that they have been sent, by page. losesPages is set if no more come.
+	pages      sync.Map
+	losesPages atomic.Bool
 }
 
 // A laggingLedger has nothing beyond a position, has heard that there is more, and is sent any excerpt.
@@ -97,14 +100,28 @@ func (l laggingLedger) Excerpt(topic object.Topic, urgency object.Urgency) *obje
 		if variant, ok := l.Catalog.Lookup(entry.Newest.Encoded.Gzip); ok {
 			x.Staged = append(x.Staged, variant)
 		}
-		if entry.Newest.IsLarge() { // it has room for only the last part
-			last, _ := l.Catalog.Lookup(entry.Newest.Version - 1)
-			x.Staged = append(x.Staged, last)
-		}
 		x.Entries = append(x.Entries, entry)
 	}
 	l.excerpts.Store(topic.Name, x)
 	return x
+}
+
+func (l laggingLedger) ToldParts(_ *object.Record, page int) []object.Record {
+	told, _ := l.pages.Load(page)
+	parts, _ := told.([]object.Record)
+	return parts
+}
+
+func (l laggingLedger) AskForParts(_ context.Context, rec *object.Record, page int) {
+	if l.losesPages.Load() || l.isCutOff.Load() {
+		return
+	}
+	var parts []object.Record
+	for _, v := range rec.Manifest.Page(page) {
+		part, _ := l.Catalog.Lookup(v)
+		parts = append(parts, part)
+	}
+	l.pages.Store(page, parts)
 }
 
 // behind plays a scenario in which every box of site c has only the first version, which is of b/map.

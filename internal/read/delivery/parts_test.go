@@ -3,13 +3,19 @@ package delivery_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/locate"
+	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 )
 
 type partPlan struct {
@@ -78,13 +84,13 @@ func TestALargeVersionIsNotBegunIfALaterPartIsKnownToBeBehindACut(t *testing.T) 
 		older := r.publish("films/match", 500_000, "a0")
 		whole := r.publishLarge("films/match", partPlan{200_000, "a0"}, partPlan{200_000, "c0"})
 		r.world.IsolateSites("c")
-		behindCut := api.Query{Name: "films/match", Span: only(300_000, 10), OnePartOfMany: true}
-		if _, err := r.readAll("a1", behindCut); err == nil {
-			r.t.Error("one range of a download was given an older version's bytes")
-		}
-		got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000), OnePartOfMany: true})
-		if err != nil || !bytes.Equal(got, whole[10:100_010]) {
+		if got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000)}); err != nil || !bytes.Equal(got, whole[10:100_010]) {
 			r.t.Errorf("a range that is in reach: %v", err)
+		}
+		for _, offset := range []int64{300_000, 10} {
+			if o := r.try("a1", api.Query{Name: "films/match", Span: only(offset, 10), OnePartOfMany: true}); o.err != nil || o.Record.Version != older.Version {
+				r.t.Errorf("a download's range at %d: version %d and %v, want all from the older one", offset, o.Record.Version, o.err)
+			}
 		}
 		answer, err := r.boxes["a1"].Reader.Open(context.Background(), api.Query{Name: "films/match"})
 		defer (&api.Stream{Answer: answer}).Close()
@@ -112,19 +118,85 @@ func TestASeekAcrossTwoFarPartsWaitsNoLongerThanOneWithinAPart(t *testing.T) {
 	})
 }
 
-func TestALateBoxBeginsALargeVersionOnlyIfItKnowsEveryPartThatTheReadNeeds(t *testing.T) {
+func TestALateBoxBeginsALargeVersionOnlyOnceItKnowsEveryPartThatTheReadNeeds(t *testing.T) {
 	behind(t, func(r *rig, late *lag) {
-		const partBytes = 300_000
-		whole := r.publishLarge("b/match", partPlan{partBytes, "a0"}, partPlan{partBytes, "b0"}, partPlan{partBytes, "a1"})
-		late.stuckAt.Add(1)
-		answer, err := r.boxes["c0"].Reader.Open(context.Background(), api.Query{Name: "b/match"})
-		(&api.Stream{Answer: answer}).Close()
-		if err == nil || object.AsRefusal(err).Reason != object.NotNow {
-			t.Errorf("with no record of the second part, it got %v", err)
+		whole := r.publishLarge("b/match", slices.Repeat([]partPlan{{100, "a0"}, {100, "b0"}}, object.PartsPerPage/2+1)...)
+		late.losesPages.Store(true)
+		if _, err := r.readAll("c0", api.Query{Name: "b/match"}); !errors.Is(err, object.ErrTooFarBehind) {
+			t.Errorf("with no record of the parts, it got %v", err)
 		}
-		late.stuckAt.Add(1)
+		late.losesPages.Store(false)
+		if got, err := r.readAll("c0", api.Query{Name: "b/match", Span: only(0, 150)}); err != nil || !bytes.Equal(got, whole[:150]) || late.hasPage(2) {
+			t.Errorf("its start: %d bytes, and %v; asked for the last parts: %v", len(got), err, late.hasPage(2))
+		}
 		if got, err := r.readAll("c0", api.Query{Name: "b/match"}); err != nil || !bytes.Equal(got, whole) {
-			t.Errorf("with the third in its excerpt, it got %d bytes, and %v", len(got), err)
+			t.Errorf("all of it: %d bytes, and %v", len(got), err)
+		}
+	})
+}
+
+func (l *lag) hasPage(page int) bool {
+	_, has := l.pages.Load(page)
+	return has
+}
+
+// endingAt is many more parts than one question holds, of which only the last is on some box.
+func endingAt(last roster.Box) []partPlan {
+	return append(slices.Repeat([]partPlan{{10, "a0"}, {10, "b0"}}, locate.MaxWants/2+10), partPlan{10, last})
+}
+
+func TestALargeVersionWhoseLastPartIsBehindAnUnnoticedCutGivesWayToTheOlderOne(t *testing.T) {
+	scenario(t, threeSites, func(r *rig) {
+		older := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b1"})
+		r.publishLarge("films/match", endingAt("c0")...)
+		r.world.IsolateSites("c")
+		began := time.Now()
+		got, err := r.readAll("a1", api.Query{Name: "films/match"})
+		if err != nil || !bytes.Equal(got, older) || time.Since(began) > version.VisibleIn {
+			r.t.Errorf("after %v, %d bytes and %v; want the older version's %d", time.Since(began), len(got), err, len(older))
+		}
+	})
+}
+
+func TestMakingSureOfAThousandPartsTakesAFewQuestions(t *testing.T) {
+	scenario(t, threeSites, func(r *rig) {
+		r.publishLarge("films/match", endingAt("c0")...)
+		var questions atomic.Int32
+		r.world.SetFilter(func(from, _ roster.Box, m peer.Message) bool {
+			if from == "a1" && m.Kind == peer.KindHave {
+				questions.Add(1)
+			}
+			return true
+		})
+		answer, err := r.boxes["a1"].Reader.Open(context.Background(), api.Query{Name: "films/match"})
+		(&api.Stream{Answer: answer}).Close()
+		if asked := questions.Load(); err != nil || asked < 3 || asked > 12 {
+			r.t.Errorf("it put %d questions, and got %v", asked, err)
+		}
+	})
+}
+
+func TestADownloadsRangesAllComeFromTheNewestLargeVersionThatIsWholeOrElseTheNewest(t *testing.T) {
+	scenario(t, threeSites, func(r *rig) {
+		oldest := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b0"})
+		r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "c0"}, partPlan{1, "a0"})
+		newest := r.publishLarge("films/match", partPlan{100, "c0"}, partPlan{100, "a0"}, partPlan{2, "a0"})
+		r.world.IsolateSites("c")
+		head := r.try("a1", api.Query{Name: "films/match", Peek: true, OnePartOfMany: true})
+		if head.err != nil || head.Record.Size != int64(len(oldest)) || !head.Stale {
+			r.t.Errorf("HEAD gives %d bytes, and %v", head.Record.Size, head.err)
+		}
+		firstRange := api.Query{Name: "films/match", Span: only(10, 10), OnePartOfMany: true}
+		if got, err := r.readAll("a1", firstRange); err != nil || !bytes.Equal(got, oldest[10:20]) {
+			r.t.Errorf("the first range is not the oldest version's: %v", err)
+		}
+		r.world.IsolateSites("b")
+		time.Sleep(version.VisibleIn)
+		if got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(110, 10), OnePartOfMany: true}); err != nil || !bytes.Equal(got, newest[110:120]) {
+			r.t.Errorf("with none whole, a range that is in reach is not the newest version's: %v", err)
+		}
+		if _, err := r.readAll("a1", firstRange); err == nil {
+			r.t.Error("with none whole, a range came from an older version")
 		}
 	})
 }

@@ -263,6 +263,10 @@ func (r *rig) LastPeerAhead() time.Time { return time.Now() }
 
 func (r *rig) Excerpt(object.Topic, object.Urgency) *object.Excerpt { return nil }
 
+func (r *rig) ToldParts(*object.Record, int) []object.Record { return nil }
+
+func (r *rig) AskForParts(context.Context, *object.Record, int) {}
+
 func (r *rig) Shown(string, object.Version) object.Shown { return object.Shown{} }
 
 func (r *rig) Overruling(object.Topic, *object.Excerpt) object.Version { return 0 }

@@ -55,9 +55,7 @@ type round struct {
 }
 
 func (s *search) newRound() (r round) {
-	for i := 0; i < len(s.wants) && !s.found(i); i++ {
-		r.wants = append(r.wants, i)
-	}
+	r.wants = s.sought()
 	best := s.wants[0]
 	r.key = best.Record.Name.LeadKey(best.Record.PieceOf(best.chunks().First).Index)
 	r.cost = canvassGap * time.Duration(1+len(r.wants)/wantsPerQuestion)

@@ -32,11 +32,14 @@ const (
 	// signLife is how long a fault may go unnoticed, and so break a transfer off. It is within the time in which a version must be visible.
 	signLife = version.VisibleIn - 2*time.Second
 	// maxVouched versions are remembered. For any other a read asks again.
-	maxVouched = 4096
+	maxVouched = 4096 + object.MaxParts
+	maxRescues = 4096
 )
 
 // ErrUnreachable means that no copy is in reach. It is never caused by a copy that is merely slow.
 var ErrUnreachable = errors.New("no copy can be reached from this box")
+
+var errCalledOff = object.Refuse(object.NotNow, "the search was called off")
 
 var errBusy = object.Refuse(object.NotNow, "the boxes that have it are too busy; try again")
 
@@ -81,7 +84,7 @@ type Locator struct {
 	granted  grant
 	searches singleflight.Group
 	renewals singleflight.Group
-	// vouched has when a floor holder last said that it had a version.
+	// vouched has when a floor holder last said that it had a version, or a FindAll found all of it.
 	vouched *lru.Cache[object.Version, time.Time]
 	canvass allowance
 	fill    fillCache
@@ -94,7 +97,7 @@ type Locator struct {
 func New(cfg Config) *Locator {
 	l := &Locator{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Hour)}
 	l.vouched, _ = lru.New[object.Version, time.Time](maxVouched) // fails only for a size below one
-	l.rescues, _ = lru.New[object.Version, rescue](maxVouched)
+	l.rescues, _ = lru.New[object.Version, rescue](maxRescues)
 	cfg.Net.Handle(peer.KindHave, l.serve)
 	return l
 }
@@ -253,6 +256,6 @@ func (l *Locator) Search(ctx context.Context, wants []Want, scope Scope, since t
 	case result := <-l.searches.DoChan(key, search):
 		return result.Val.(Finding), nil
 	case <-ctx.Done():
-		return Finding{}, object.Refuse(object.NotNow, "the search was called off")
+		return Finding{}, errCalledOff
 	}
 }

@@ -25,6 +25,10 @@ type search struct {
 	wants    []Want
 	gathered []evidence // one for each want
 	scope    Scope
+	// needsAll is set if every want must be found, and not just the first that is in reach.
+	needsAll bool
+	// foundFirst wants, at least, have all been found.
+	foundFirst int
 
 	replies chan reply
 	pending int // replies that are awaited, which those to a second chance are not
@@ -99,11 +103,14 @@ func (l *Locator) newSearch(ctx context.Context, wants []Want, scope Scope, sinc
 
 // askAllKnown puts one question to each box that there is reason to think has any of the wants.
 func (s *search) askAllKnown() {
-	if s.found(0) {
+	if s.isSettled() {
 		return
 	}
 	about := map[roster.Box][]int{}
 	for i, w := range s.wants {
+		if s.found(i) {
+			continue
+		}
 		for _, box := range s.known(w) {
 			about[box] = append(about[box], i)
 		}
@@ -131,6 +138,26 @@ func (l *Locator) known(w Want) []roster.Box {
 
 func (s *search) found(i int) bool {
 	return len(s.gathered[i].whole) > 0 || s.wants[i].chunks().within(&s.gathered[i].inReach)
+}
+
+// sought lists the wants that are still worth finding: all that are not found, or else those that are better than the best that is.
+func (s *search) sought() (indexes []int) {
+	for i := range s.wants {
+		if !s.found(i) {
+			indexes = append(indexes, i)
+		} else if !s.needsAll {
+			break
+		}
+	}
+	return indexes
+}
+
+// isSettled reports whether none is.
+func (s *search) isSettled() bool {
+	for s.foundFirst < len(s.wants) && s.found(s.foundFirst) {
+		s.foundFirst++
+	}
+	return s.foundFirst == len(s.wants) || s.foundFirst > 0 && !s.needsAll
 }
 
 // put asks a box about whichever of some wants it hasn't been asked about.
@@ -212,7 +239,7 @@ func (s *search) askThoseBack() {
 // wait takes replies until the best is found or all are in, or until the box has listened for limit, if that is not zero.
 func (s *search) wait(limit time.Duration) {
 	began := time.Now()
-	for s.pending > 0 && (!s.found(0) || s.awaitsTrustedHolders()) {
+	for s.pending > 0 && (!s.isSettled() || s.awaitsTrustedHolders()) {
 		var look <-chan time.Time
 		if limit > 0 {
 			left := limit - s.Liveness.Since(began)
@@ -250,18 +277,24 @@ func (s *search) learn(r reply) {
 	if busy && r.from.Site == s.self.Site {
 		s.mateBusy = true
 	}
+	pointedTo := map[roster.Box][]int{}
 	for n, i := range r.about {
 		if busy {
 			s.gathered[i].busy = append(s.gathered[i].busy, r.from.Box)
 		}
 		if n < len(r.Of) { // an answer leaves out the last wants if it knows nothing of them
-			s.note(i, r, r.Of[n])
+			for _, box := range s.note(i, r, r.Of[n]) {
+				pointedTo[box] = append(pointedTo[box], i)
+			}
 		}
+	}
+	for box, wants := range pointedTo {
+		s.put(box, wants, r.hops+1)
 	}
 }
 
-// note takes what a box has said of one want, and asks the boxes that it points to.
-func (s *search) note(want int, r reply, said holding) {
+// note takes what a box has said of one want, and lists the boxes to ask next.
+func (s *search) note(want int, r reply, said holding) (pointers []roster.Box) {
 	e := &s.gathered[want]
 	e.erased = max(e.erased, said.Erased)
 	has := new(big.Int).SetBytes(said.Chunks)
@@ -277,19 +310,16 @@ func (s *search) note(want int, r reply, said holding) {
 		e.inReach.Or(&e.inReach, has)
 	}
 	if r.hops >= maxHops {
-		return
+		return nil
 	}
 	instead := said.Instead[:min(len(said.Instead), maxPointers)]
 	if slices.Contains(e.holders, r.from.Box) {
 		e.holders = append(e.holders, instead...)
 	}
-	pointers := instead
 	if r.from.Site == s.self.Site {
-		pointers = slices.Concat(instead, said.Nearby[:min(len(said.Nearby), maxPointers)])
+		return slices.Concat(instead, said.Nearby[:min(len(said.Nearby), maxPointers)])
 	}
-	for _, box := range pointers {
-		s.put(box, []int{want}, r.hops+1)
-	}
+	return instead
 }
 
 // unexpected lists some of the site-mates with parts of a want that a fetch would not ask by itself. It tries each for every

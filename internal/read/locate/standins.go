@@ -64,7 +64,7 @@ func (s *search) askStandIns() {
 	}
 	var orphaned []int
 	likely := map[roster.Box][]int{}
-	for i := 0; i < len(s.wants) && !s.found(i); i++ {
+	for _, i := range s.sought() {
 		present, _ := s.Catalog.Lookup(s.wants[i].Record.Version)
 		set, exists := s.Copysets.Copyset(present.Copyset)
 		if !exists || slices.ContainsFunc(set.Holders, s.canPoint) {

@@ -68,14 +68,14 @@ func (s *search) askFloorThenTrustedHolders() {
 
 // askTrustedHolders asks them, once, about whatever would be better than the best that has been found.
 func (s *search) askTrustedHolders(isAwaited bool) {
-	if s.trustedHolders.isAsked || s.Kept == nil || s.found(0) {
+	if s.trustedHolders.isAsked || s.Kept == nil || s.isSettled() {
 		return
 	}
 	s.trustedHolders.isAsked = true
 	members := s.Catalog.Roster()
 	r := reply{hops: maxHops, isSecondChance: !isAwaited, isTrustedHolder: true} // whom they would point to has been asked
 	var q question
-	for i := 0; i < len(s.wants) && !s.found(i); i++ {
+	for _, i := range s.sought() {
 		w := s.wants[i]
 		present, _ := s.Catalog.Lookup(w.Record.Version)
 		if !custody.IsExposed(present, members) {
@@ -91,7 +91,7 @@ func (s *search) askTrustedHolders(isAwaited bool) {
 	if s.found(0) {
 		s.trustedHolders.with = s.self.Box
 	}
-	if len(q) == 0 || s.found(0) {
+	if len(q) == 0 || s.isSettled() {
 		return
 	}
 	trustedHolders := custody.RankTrustedHolders(custody.TrustedHolders(members), s.wants[0].Record.Version)

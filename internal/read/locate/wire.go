@@ -71,9 +71,9 @@ func (h holding) empty() bool {
 
 func (l *Locator) held(rec object.Record, run chunks) []byte {
 	var set big.Int
-	isKept := run.Kept && l.Kept != nil && l.Kept(rec)
+	isWhole := run.Kept && l.Kept != nil && l.Kept(rec) || l.OnFloor != nil && l.OnFloor(rec)
 	for chunk := max(0, run.First); chunk < min(run.End, rec.Chunks()) && run.First >= 0; chunk++ {
-		if isKept || l.Has(rec, chunk) {
+		if isWhole || l.Has(rec, chunk) {
 			set.SetBit(&set, chunk-run.First, 1)
 		}
 	}
