@@ -21,7 +21,7 @@ Only the first build and this one were built. The other rivals were rejected by 
 | What if one part of a `PUT` fails? | It is sent again from memory. A box has four buffers, and never makes an upload wait for another's. | No buffer, as in the first build, where 4 of 18 uploads through a fault got 503. |
 | A body of unknown length? | One file, which becomes the first part. | Parts from the start: anything up to 256 MiB must be one file, and would be copied twice. |
 | Where do S3's pieces wait? | On the box, synced, until they outgrow a file or the disk. | In the staging from the start, where any box could go on with them: every small multipart upload would be copied twice, and format 5 needs the box's store anyway. |
-| A multipart upload after a restart? | It is in doubt, and the name's versions settle that. Unless its client comes back, the box leaves it to its lease, since the disk may be an image. | A note before each completion: an old disk would lack it. |
+| A multipart upload after a restart? | It is in doubt. The ledger settles that, since it remembers each completion for a week. For an older upload the name's versions do, and it gets `NoSuchUpload` if one has been both published and erased since it began, as any did at first. Unless its client comes back, the box leaves it to its lease, since the disk may be an image. | A note before each completion: an old disk would lack it. A staging for every upload, which its completion ends: that is exact for ever, but costs each a commit or two, and a recovery would end small uploads too. |
 | Parts of unknown fate? | Each unbroken run becomes one version in `lost+found`. | One for each part: up to 4,096 commands to erase one upload. |
 | Whose quota do those take? | That of `lost+found`, until a release uses the file again. A row marks each, since the file keeps its name. | Their own bucket's, as at first: after a leader's death the second try got 507, and `status` did not say that `lost+found` had anything. |
 | Small parts for tests? | An overlay at build time, as for wrong clocks. | A flag: no test switch lives in the product. |

@@ -27,6 +27,8 @@ type Catalog interface {
 	Forgotten(object.Name) object.Version
 	// ForgottenSize is at least that of any version that a name had before it was last forgotten.
 	ForgottenSize(object.Name) int64
+	// WasCompleted reports whether a multipart upload that began after a position has been published, if that is still known.
+	WasCompleted(name object.Name, uploadID string, since object.Version) (was, isKnown bool)
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.

@@ -45,6 +45,11 @@ func (view *View) StagingMembers(bucket string, id object.StagingID, after strin
 	return view.catalog.StagingMembers(bucket, id, after, limit)
 }
 
+// WasCompleted reports whether a multipart upload that began after a position has been published, if that is still known.
+func (view *View) WasCompleted(name object.Name, uploadID string, since object.Version) (was, isKnown bool) {
+	return view.catalog.WasCompleted(name, uploadID, since)
+}
+
 // explainOpening puts the refusal of an OpOpenStaging into words.
 func explainOpening(bucket string, reason object.Reason) error {
 	switch reason {

@@ -211,6 +211,11 @@ func (b *Box) IsUnconfirmed(object.Version) bool { return b.IsInDoubt.Load() }
 // ForgottenSize implements api.Catalog.
 func (b *Box) ForgottenSize(name object.Name) int64 { return b.ForgottenSizes[name] }
 
+// WasCompleted implements api.Catalog, as a ledger does that remembers no completion.
+func (*Box) WasCompleted(object.Name, string, object.Version) (was, isKnown bool) {
+	return false, false
+}
+
 // Fresh implements api.Catalog.
 func (*Box) Fresh(context.Context) bool { return true }
 

@@ -16,7 +16,9 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/frontend/s3"
+	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -267,4 +269,47 @@ func TestABoxThatIsOutOfTouchRefusesTagsAndACLsAndMarksAFailedCondition(t *testi
 		t.Errorf("this came unmarked: %v", err)
 	}
 	r.refused("ServiceUnavailable")(r.PutObjectAcl(r.ctx, &sdk.PutObjectAclInput{Bucket: r.bucket, Key: key, ACL: "public-read"}))
+}
+
+// A mindful box's ledger remembers which uploads have been completed.
+type mindful struct {
+	*laggard
+	wasCompleted bool
+}
+
+func (m mindful) WasCompleted(object.Name, string, object.Version) (was, isKnown bool) {
+	return m.wasCompleted, true
+}
+
+func TestAnUploadOutlivesARestartThoughAVersionOfItsKeyWasErasedUnlessThatWasItsOwn(t *testing.T) {
+	for _, wasCompleted := range []bool{false, true} {
+		dir := t.TempDir()
+		box := apitest.New()
+		start := func() rig {
+			return newRig(t, func(cfg *s3.Config) {
+				cfg.Reader = box
+				cfg.Settings = box
+				cfg.Buckets = box
+				cfg.Publisher = box
+				cfg.Catalog = mindful{laggard: &laggard{Box: box}, wasCompleted: wasCompleted}
+				cfg.Parts = must(parts.Open(dir, store.NewBudget(1<<20), apitest.OnlyFiles{}))
+			})
+		}
+		r := start()
+		key := new("clip")
+		id := must(r.CreateMultipartUpload(r.ctx, &sdk.CreateMultipartUploadInput{Bucket: r.bucket, Key: key})).UploadId
+		part := types.CompletedPart{PartNumber: new(int32(1))}
+		part.ETag = must(r.UploadPart(r.ctx, &sdk.UploadPartInput{Bucket: r.bucket, Key: key, UploadId: id, PartNumber: part.PartNumber, Body: strings.NewReader("upload")})).ETag
+		erased := must(box.Publish(r.ctx, api.Upload{Name: "clips/clip", Body: strings.NewReader("erased")}))
+		must(box.Erase(r.ctx, erased.Name, erased.Version))
+
+		r = start()
+		completion := &sdk.CompleteMultipartUploadInput{Bucket: r.bucket, Key: key, UploadId: id, MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{part}}}
+		if wasCompleted {
+			r.refused("NoSuchUpload")(r.CompleteMultipartUpload(r.ctx, completion))
+			continue
+		}
+		must(r.CompleteMultipartUpload(r.ctx, completion))
+		r.reads(r.getting(*key), "upload")
+	}
 }

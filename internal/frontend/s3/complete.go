@@ -123,8 +123,13 @@ func (c *call) settle(doubt *parts.Doubt) error {
 	return doubt.Settle(c.ctx)
 }
 
-// mayHaveMade reports whether any of the name's versions after a position is the upload's, or has been erased and so might have been.
+// mayHaveMade reports whether an upload may have been published after a position. If the ledger doesn't remember, as during an upgrade,
+// that is whether any of the name's versions since then is the upload's, or has been erased and so might have been.
 func (c *call) mayHaveMade(id string, since object.Version) bool {
+	was, isKnown := c.Catalog.WasCompleted(c.name, id, since)
+	if isKnown {
+		return was
+	}
 	rec, _ := c.Catalog.Newest(c.name)
 	for range maxVersionsSearched {
 		if rec.Multipart == id {

@@ -141,6 +141,7 @@ func (s *step) apply(c Command) {
 		if before < Format6 && s.Format >= Format6 {
 			s.WriteOffs.Horizon = s.Mark.Position
 			s.beginManifests()
+			s.beginCompletions()
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
@@ -157,6 +158,7 @@ func (s *step) apply(c Command) {
 		s.advanceTime(c.Time)
 		s.endGrace()
 		s.forgetReceipts(lapsesPerTick)
+		s.forgetCompletions(duePerTick)
 		s.dateReleases()
 		s.sweep()
 	case OpSweep:
@@ -270,6 +272,7 @@ func (s *step) publish(r, previous object.Record) {
 	s.Put(names, nameKey(r.Name, r.Version), []byte(present))
 	s.setEvents(&r, false, true)
 	s.indexRepeat(&r, true)
+	s.noteCompletion(&r)
 	s.noteWithheld(r, previous)
 	s.noteChanged(&r)
 	s.reviewQueriesOf(&previous)
