@@ -53,6 +53,51 @@ func (s *step) amend(c Command) object.Reason {
 	return 0
 }
 
+// takeFromDeploys follows a publisher's erasure of a link. If that was its file's last, no unfinished deploy
+// may keep the bytes. One that goes on then finds the file missing, and sends it again.
+func (s *step) takeFromDeploys(link *object.Record) {
+	if s.Format < Format6 || link.Stored == 0 || s.Get(staged, nameKey(link.Name, link.Stored)) == nil {
+		return
+	}
+	holders := s.stagingsWith(link.Name, link.Stored)
+	if len(holders) == 0 || hasLink(&s.View, link.Name, link.Stored) {
+		return
+	}
+	for _, k := range holders {
+		st, isOpen := stagingAt(&s.View, k)
+		s.setMember(k, &st, link.Name.Key(), nil)
+		if isOpen { // and not touched, since nobody has used it
+			s.Put(stagings, openPrefix+string(k), encodeRow(st))
+		}
+	}
+	s.spoil(link.Name.Bucket())
+}
+
+// stagingsWith finds those, open or ended, that refer to a file as its name's. A switch's has settled the name by then.
+func (s *step) stagingsWith(name object.Name, file object.Version) (found []stagingKey) {
+	bucket := name.Bucket() + "\x00"
+	for _, prefix := range []string{openPrefix, endedPrefix} {
+		for _, row := range firstRows(&s.View, stagings, prefix+bucket, "", anyCount) {
+			k := stagingKey(bucket + row.key)
+			member, _ := get[object.Version](&s.View, stagings, k.members()+name.Key())
+			if member == file && (prefix == openPrefix || fate(row.value[:1]) != unreferenced) {
+				found = append(found, k)
+			}
+		}
+	}
+	return found
+}
+
+// hasLink reports whether any version of a name leads to a file.
+func hasLink(v *tables.View, name object.Name, file object.Version) (has bool) {
+	descend(v, name, anyVersion, func(version object.Version, row []byte) bool {
+		r, _ := recordOf(v, version, row)
+		has = r.Stored == file
+		return !has && version > file
+	})
+	return has
+}
+
 // release carries out an OpRelease or, from Format6, an OpDeploy.
 func (s *step) release(c Command) Result {
 	was, _ := get[history](&s.View, releases, c.Key)

@@ -119,7 +119,7 @@ func (c *Catalog) Earlier(bucket string) (release object.Release, err error) {
 }
 
 // isLinked reports whether any version of its name leads to a file. If none does, it has been erased,
-// though an unfinished upload or object.LostFound may keep its bytes.
+// though object.LostFound may keep its bytes, as may an unfinished deploy if it was a rule that erased it.
 func (c *Catalog) isLinked(file object.Record) bool {
 	r, exists := c.Newest(file.Name)
 	for exists && r.Version > file.Version && r.Stored != file.Version {

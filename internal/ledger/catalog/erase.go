@@ -51,6 +51,7 @@ func (s *step) eraseRecord(r object.Record) {
 	s.leaveStub(r)
 	s.noteReplaced(&r)
 	s.remove(r)
+	s.takeFromDeploys(&r)
 }
 
 // numbersOf lists the numbers under which a record's file is kept, oldest first.

@@ -351,3 +351,47 @@ func TestARollbackDoesNotBringBackAnErasedFileThatAnUploadStillHolds(t *testing.
 		t.Errorf("a rollback gets %v", err)
 	}
 }
+
+func TestAnUnfinishedDeployKeepsNoFileWhoseLastVersionIsErased(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	secret := s.stage("page", 1)
+	first := s.deploy(secret).Position
+	s.deploy(s.stage("page", 2))
+	again := s.deploy(secret).Position
+	s.deploy(s.stage("page", 3))
+	s.amendTo("one", map[string]object.Version{"page": secret})
+	s.amendTo("other", map[string]object.Version{"page": secret, "logo": s.stage("logo", 4)})
+	before, _ := s.Staging("app", "other")
+
+	s.answers(s.release("page", again), 0)
+	if after, _ := s.Staging("app", "other"); after.Members != 2 {
+		t.Errorf("while a version has the file, the deploy is %+v", after)
+	}
+	checked := s.releaseOrder("other")
+	s.answers(s.release("page", first), 0)
+	if _, isKept := s.Lookup(secret); isKept {
+		t.Error("its bytes are kept")
+	}
+	if after, _ := s.Staging("app", "other"); after.Members != 1 || after.Bytes != 4 || after.Touched != before.Touched {
+		t.Errorf("the deploy was %+v, and is %+v", before, after)
+	}
+	s.answers(s.order(checked), object.ConditionFailed)
+	s.serves(map[string]int64{"page": 3})
+}
+
+func TestAnEndedDeployGivesLostAndFoundNoFileThatWasErasedMeanwhile(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	secret := s.stage("zebra", 1)
+	first := s.deploy(secret).Position
+	s.deploy(s.stage("zebra", 2))
+	files := s.stageTiles(manyFiles, 1)
+	files["zebra"] = secret
+	s.amendTo("up", files)
+	s.order(Command{Op: OpFound})
+	s.order(FreezeErasures(1, 0))
+	s.answers(s.release("zebra", first), 0)
+	s.sweepAll()
+	if _, isKept := s.Lookup(secret); isKept {
+		t.Error("its bytes are kept")
+	}
+}
