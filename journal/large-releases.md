@@ -29,6 +29,12 @@ A lease alone is no proof. Voters that are put back from images may have lost an
 So a lease erases only if the leader that saw the staging's last use still leads. Otherwise the members go to `lost+found`, as they do at once in a recovery.
 The price is that an upload which nobody aborts, and which lies through an election, has to be erased by hand.
 
+## What an unfinished deploy may hold
+
+- **No erased file.** It holds a reference to each file that it would reuse, so a publisher's erasure left the bytes for up to a day. The erasure of a file's last version now takes it from the bucket's stagings,
+  at one look-up for each, and the deploy sends it again. Rows with no reference were the rival: a retention rule could then take files from under any long deploy. So what a rule erases is still held, as it is in the trash.
+- **Rows within the quota.** Those that reuse or drop a file counted for nothing. A bucket's now come to two for each record that it has room for, or has. Counting them as bytes would have kept a full bucket from a rollback.
+
 ## The floor
 
 The first build had holders vouch for each page as it was offered. A client that offered no pages then skipped the check, so it moved to the last step.

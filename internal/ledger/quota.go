@@ -92,7 +92,7 @@ func defaultQuotaOf(members []roster.Member) int64 {
 // defaultQuotaFor is a command's DefaultQuota. It is left out where it can't matter, since every box stores the entry.
 func (view *View) defaultQuotaFor(c catalog.Command) int64 {
 	hasOrigin := view.Bucket(c.Record.Name.Bucket()).Origin != ""
-	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || c.Op == catalog.OpRelease || addsRecord(c) && hasOrigin {
+	if c.Op == catalog.OpConfigure || c.Op == catalog.OpDeploy || c.Op == catalog.OpRelease || c.Op == catalog.OpAmend || addsRecord(c) && hasOrigin {
 		return view.defaultQuota()
 	}
 	return 0

@@ -26,6 +26,8 @@ type Staging struct {
 	// Touched is the position of its last use, and TouchedMs the ledger's time then.
 	Touched   Version `cbor:"9,keyasint,omitempty"`
 	TouchedMs int64   `cbor:"10,keyasint,omitempty"`
+	// Amended counts the keys that a deploy has given a saved file, or dropped, and had not uploaded.
+	Amended int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // A StagingID tells a Staging from its bucket's others. It has only ASCII letters and digits, as crypto/rand.Text has.

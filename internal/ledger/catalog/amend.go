@@ -43,6 +43,12 @@ func (s *step) amend(c Command) object.Reason {
 	if len(files) != len(c.Files) {
 		return object.ConditionFailed
 	}
+	added := s.rowsAddedBy(&c, files)
+	if s.outgrowsRows(&c, added) {
+		return object.NoRoom
+	}
+	st.Amended += added
+	s.countAmended(c.Key, added)
 	for _, file := range files {
 		s.setMember(c.stagingKey(), &st, file.Name.Key(), encodeRow(file.Version))
 	}
@@ -51,6 +57,30 @@ func (s *step) amend(c Command) object.Reason {
 	}
 	s.touch(c.stagingKey(), st)
 	return 0
+}
+
+// rowsAddedBy counts the keys of an OpAmend, whose files are given, for which its staging has no row.
+func (s *step) rowsAddedBy(c *Command, files []object.Record) (added int64) {
+	keys := slices.Clone(c.Keys)
+	for _, file := range files {
+		keys = append(keys, file.Name.Key())
+	}
+	members := c.stagingKey().members()
+	for _, key := range keys {
+		if s.Get(stagings, members+key) == nil {
+			added++
+		}
+	}
+	return added
+}
+
+// outgrowsRows reports whether a bucket's unfinished deploys would have more rows than its quota allows. Every box keeps those.
+// Like links they are counted apart, and there is room for one deploy to drop every file and bring as many back, even past the quota.
+func (s *step) outgrowsRows(c *Command, added int64) bool {
+	const rowsPerRecord = 2
+	u, _ := s.usageOf(c.Key)
+	amended, _ := get[int64](&s.View, stagings, amendedKey(c.Key))
+	return added > 0 && amended+added > max(s.quotaOf(c.Key, *c), u.Bytes)/leastBytes*rowsPerRecord
 }
 
 // takeFromDeploys follows a publisher's erasure of a link. If that was its file's last, no unfinished deploy

@@ -20,7 +20,7 @@ const (
 	OpAbortStaging Op = 28
 )
 
-// stagings has these kinds of row, whose keys go on with a stagingKey, and each bucket's countKey.
+// stagings has these kinds of row, whose keys go on with a stagingKey, and each bucket's countKey and amendedKey.
 const stagings tables.Table = 'G'
 
 const (
@@ -72,6 +72,15 @@ func leaseKey(endMs int64, k stagingKey) string {
 // countKey is the row that counts a bucket's open stagings.
 func countKey(bucket string) string { return "c" + bucket }
 
+// amendedKey is the row that adds up the Amended of a bucket's open stagings.
+func amendedKey(bucket string) string { return "a" + bucket }
+
+// countAmended changes a bucket's amendedKey.
+func (s *step) countAmended(bucket string, by int64) {
+	amended, _ := get[int64](&s.View, stagings, amendedKey(bucket))
+	s.setRow(stagings, amendedKey(bucket), encodeRow(amended+by), amended+by > 0)
+}
+
 // openStaging carries out an OpOpenStaging.
 func (s *step) openStaging(asked *object.Staging) object.Reason {
 	if asked == nil {
@@ -96,6 +105,7 @@ func (s *step) openStaging(asked *object.Staging) object.Reason {
 	st.Touched = 0
 	st.Members = 0
 	st.Bytes = 0
+	st.Amended = 0
 	s.Put(stagings, countKey(k.bucket()), encodeRow(count+1))
 	s.touch(k, st)
 	return 0
@@ -174,6 +184,9 @@ func (s *step) closeStaging(k stagingKey) {
 	st, _ := stagingAt(&s.View, k)
 	count, _ := get[int](&s.View, stagings, countKey(k.bucket()))
 	s.setRow(stagings, countKey(k.bucket()), encodeRow(count-1), count > 1)
+	if st.Amended != 0 {
+		s.countAmended(k.bucket(), -st.Amended)
+	}
 	s.Delete(stagings, openPrefix+string(k))
 	s.Delete(stagings, leaseKey(leaseEndMs(&st), k))
 }

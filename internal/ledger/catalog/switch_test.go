@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -394,4 +395,32 @@ func TestAnEndedDeployGivesLostAndFoundNoFileThatWasErasedMeanwhile(t *testing.T
 	if _, isKept := s.Lookup(secret); isKept {
 		t.Error("its bytes are kept")
 	}
+}
+
+func TestUnfinishedDeploysHaveRowsOnlyWithinTheQuota(t *testing.T) {
+	const files = 10
+	s := newSiteOf(t, Format6)
+	earlier := s.stageTiles(files, 1)
+	s.deployLarge(earlier)
+	s.deployLarge(map[string]object.Version{"page": s.stage("page", 1)})
+	s.configure(object.BucketChange{QuotaBytes: new(int64(1))}) // far below what the bucket has
+	s.amendTo("first", earlier)
+	s.amendTo("second", earlier)
+
+	s.order(Command{Op: OpOpenStaging, Staging: &object.Staging{ID: "third", Name: "app/", Kind: object.StagingDeploy}})
+	drop := Command{Op: OpAmend, Key: "app", Keys: []string{"page"}, Record: object.Record{Slot: object.Slot{Staging: "third"}}}
+	s.answers(s.order(drop), object.NoRoom)
+	repeat := drop
+	repeat.Record.Slot.Staging = "second"
+	s.answers(s.order(repeat), 0)
+
+	s.abortStaging("first")
+	s.answers(s.order(drop), 0)
+	s.abortStaging("third")
+	s.answers(s.order(s.releaseOrder("second")), 0)
+	s.store.View(func(v *tables.View) {
+		if row := v.Get(stagings, amendedKey("app")); row != nil {
+			t.Errorf("with no deploy unfinished, %d rows are counted", decode[int64](row))
+		}
+	})
 }
