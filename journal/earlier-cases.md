@@ -13,7 +13,7 @@ Two refusals showed, and `3984dbec` has both.
 
 - **`restored-voters-fork` stops in its set-up,** in which ten deploys of one bucket race: one gets 503, "another change came first". That was in four runs of four, and in two of three with `3984dbec`.
   A copy that sends such a deploy again passes. The cause was found later: a busy ledger looked like an outage every 3.5 s, since a box asked for the leader's answer only when no news came.
-  With that mended, none of 1,200 such deploys was refused, in two runs. With the mend taken out again, 12 and 0 of 600 were. Its test is `TestABoxThatProposesToABusyLedgerFindsNoOutageUnlessItsQuestionsGoUnanswered`.
+  With that mended, none of 2,200 such deploys was refused, in six runs. With the mend taken out again, 29 were, in three runs of six. Its test is `TestABoxThatProposesToABusyLedgerFindsNoOutageUnlessItsQuestionsGoUnanswered`.
 - **`thief-fills-every-floor` passes as it is, but its thief no longer gets through a handshake.** With one that does, a publish got 503, "recorded, but no trusted box could get a copy", in seven runs of nine,
   and in eight of eight with `3984dbec`. The thief took no room, and repair ended. By the sizes, the trusted boxes' 4 MB are all but full. That cause was not confirmed.
   A test of custody later showed one such: rivals counted on the same room at another trusted box. A publisher now has that room set aside before its commit, for one more round trip when its own disk is full.
