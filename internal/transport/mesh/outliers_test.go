@@ -92,6 +92,20 @@ func TestEveryBoxPassesOverOneWithABadCableUntilProbesClearIt(t *testing.T) {
 	})
 }
 
+// A site of three has only one control of its own, so the other is reached over the uplink.
+func TestASlowBoxInASiteOfThreeIsFoundBehindAnUnevenUplink(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		v := newVenue(w, 3)
+		bad := v.mates[2]
+		v.lag(10*time.Millisecond, func(a, b *host) bool { return a.member.Site != b.member.Site })
+		v.work(3 * time.Second)
+		v.expectSlow("with only the uplink late")
+		v.setCable(bad, 25*time.Millisecond)
+		v.work(3 * time.Second)
+		v.expectSlow("with the bad cable", bad)
+	})
+}
+
 func TestTwoSlowSiteMatesOfFourDoNotExcuseEachOther(t *testing.T) {
 	scenario(t, func(t *testing.T, w *world) {
 		v := newVenue(w, 4)

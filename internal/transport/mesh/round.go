@@ -119,11 +119,17 @@ func (r round) probeControl(ctx context.Context, c *connection) time.Duration {
 	if c.isFar() {
 		bytes = 0 // a site-mate's trial is not worth the uplink's time
 	}
-	probe, err := c.probeService(ctx, c.path(), bytes)
+	path := c.path()
+	probe, err := c.probeService(ctx, path, bytes)
 	if err != nil {
 		return probeTimeout
 	}
-	return liveness.ControlDelay(probe.Delay, c.link.alive.Peak(time.Now()))
+	delay := liveness.ControlDelay(probe.Delay, c.link.alive.Peak(time.Now()))
+	// The uplink's jitter and losses say nothing of this end. Where a site-mate is a control too, that one shows this end's delay.
+	if path.Far && slices.ContainsFunc(r.controls, func(c *connection) bool { return !c.isFar() }) {
+		return max(0, delay-path.Tolerance())
+	}
+	return delay
 }
 
 // probeService measures the other box's service time once, with a ping of so many bytes, and adds
