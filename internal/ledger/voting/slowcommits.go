@@ -52,7 +52,8 @@ type commitPace struct {
 }
 
 // sample takes how long the oldest open proposal has waited, and reports whether commits have been
-// slow for long enough to seek an heir. It then counts afresh.
+// slow for long enough to seek an heir. That is due again after another rehearsalTime of them, since
+// one slow sync spoils a rehearsal.
 func (p *commitPace) sample(now time.Time, waited time.Duration) (isDue bool) {
 	step := min(now.Sub(p.sampled), slowCommit) // one pause says little about those to come
 	p.sampled = now
@@ -64,7 +65,7 @@ func (p *commitPace) sample(now time.Time, waited time.Duration) (isDue bool) {
 	if p.slowness < slowFor {
 		return false
 	}
-	p.slowness = 0
+	p.slowness = slowFor - rehearsalTime
 	return true
 }
 

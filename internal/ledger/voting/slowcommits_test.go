@@ -71,6 +71,22 @@ func TestALeaderWithSlowCommitsHandsOverToTheOnlyVoterThatRehearsesWell(t *testi
 	})
 }
 
+func TestRehearsalsThatAPassingStallSpoiltAreSoonHeldAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatVoters(t, 3)
+		first := commitAtAny(t, voters, time.Minute)
+		const stall = slowFor + 8*time.Second
+		began := time.Now()
+		delayEntries(t, first, 3*time.Second, everybody, func(roster.Box) bool { return time.Since(began) < stall })
+		if leaders := leadersDuring(t, voters, stall-4*time.Second); len(leaders) != 1 {
+			t.Fatal("the lead moved during the stall")
+		}
+		if leaders := leadersDuring(t, voters, 2*rehearsalTime); leaders[len(leaders)-1] == first {
+			t.Error("the lead has not moved")
+		}
+	})
+}
+
 func TestTheLeadStaysUnlessAMoveWouldCureSlowCommits(t *testing.T) {
 	for name, c := range map[string]struct {
 		delay     time.Duration
