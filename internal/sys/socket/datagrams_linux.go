@@ -14,10 +14,11 @@ func (d *Datagrams) SinceData() (ago time.Duration) {
 		return 0
 	}
 	_ = raw.Control(func(fd uintptr) { // it fails only once the socket is closed
-		var at unix.Timespec
+		var at, now unix.Timespec
 		_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCGSTAMPNS, uintptr(unsafe.Pointer(&at)))
-		if errno == 0 {
-			ago = max(time.Since(time.Unix(at.Unix())), 0)
+		// The stamp is of the kernel's wall clock, which a process may be shown otherwise, as it is in the fault check.
+		if errno == 0 && unix.ClockGettime(unix.CLOCK_REALTIME, &now) == nil {
+			ago = time.Duration(max(now.Nano()-at.Nano(), 0))
 		}
 	})
 	return ago
