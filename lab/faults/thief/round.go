@@ -32,6 +32,8 @@ type round struct {
 	to      roster.Member
 	number  int
 	records []object.Record
+	// announced are the copysets from which the thief is not trying to draw a version.
+	announced []object.CopysetID
 }
 
 func (r round) tell(ctx context.Context) {
@@ -167,14 +169,23 @@ func (r round) gossip(some []object.Record) {
 }
 
 // misleadAboutTheLedger gives the box reason to poll the thief. It also announces copies of every
-// copyset, and of as many that don't exist.
+// copyset, and of as many that don't exist. Only a rover from which it is trying to draw a copy is
+// not told of that copyset, since no floor copy moves to a site that seems to have one.
 func (r round) misleadAboutTheLedger() {
 	r.send("hint", peer.KindLedgerNews, farAhead)
 	next := chain.Entry{Position: r.ledger.Position() + 1, Term: 1}
 	r.send("forged push", peer.KindLedgerPush, chain.Run{Entries: []chain.Entry{next}, Head: chain.Mark{}.Then(next)})
 	var copysets []object.CopysetID
 	for _, set := range r.ledger.Copysets() {
-		copysets = append(copysets, set.ID, object.CopysetID(rand.Uint32()))
+		copysets = append(copysets, object.CopysetID(rand.Uint32()))
+		if !r.isDrawingFrom(set) {
+			copysets = append(copysets, set.ID)
+		}
 	}
 	r.send("forged announcement", peer.KindUnnamedCopies, fields{1: copysets})
+}
+
+func (r round) isDrawingFrom(set object.Copyset) bool {
+	hasCoveted := slices.ContainsFunc(r.records, func(rec object.Record) bool { return rec.Copyset == set.ID && covets(rec.Version) })
+	return hasCoveted && object.Rover(set.Holders) == r.to.Box && !slices.Contains(r.announced, set.ID)
 }

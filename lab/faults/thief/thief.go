@@ -167,11 +167,12 @@ func (t *Thief) lie(ctx context.Context) {
 	for number := 0; sleep.For(ctx, roundGap); number++ {
 		records := t.records()
 		// No floor copy moves to a site that seems to have one. The list differs each time, so that it must spread again.
-		t.ledger.AnnounceCopies(append(t.copysetsToAnnounce(records), object.CopysetID(math.MaxUint32-number)))
+		announced := append(t.copysetsToAnnounce(records), object.CopysetID(math.MaxUint32-number))
+		t.ledger.AnnounceCopies(announced)
 		t.count("announcement")
 		var telling sync.WaitGroup
 		for _, to := range t.others() {
-			r := round{Thief: t, to: to, number: number, records: records}
+			r := round{Thief: t, to: to, number: number, records: records, announced: announced}
 			if t.net.Link(to.Box).Warm {
 				telling.Go(func() { r.tell(ctx) })
 			}
