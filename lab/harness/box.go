@@ -97,15 +97,19 @@ func (b *Box) signal(s syscall.Signal) {
 	}
 }
 
-// AwaitExit waits until the process has ended and its port has closed.
+// AwaitExit waits until every thread of the process has ended, and its port has closed. A thread
+// that is waiting for the disk outlives the first, and keeps the box's locks.
 func (b *Box) AwaitExit() {
 	b.t.Helper()
 	Within(b.t, patience, b.Name+" is gone", func() error {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", b.PID))
-		if unreaped := strings.Contains(string(stat), ") Z "); syscall.Kill(b.PID, 0) == nil && !unreaped {
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", b.PID))
+		isUnreaped := strings.Contains(string(stat), ") Z ") && len(threads) <= 1
+		if syscall.Kill(b.PID, 0) == nil && !isUnreaped {
 			return fmt.Errorf("process %d is still there", b.PID)
 		}
-		if conn, err := net.Dial("tcp", strings.TrimPrefix(b.URL, "http://")); err == nil {
+		_, address, _ := strings.Cut(b.URL, "://")
+		if conn, err := net.Dial("tcp", address); err == nil {
 			conn.Close()
 			return fmt.Errorf("%s is still open", b.URL)
 		}
