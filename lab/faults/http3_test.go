@@ -245,7 +245,7 @@ func TestSoakOverHTTP3(t *testing.T) {
 // Nothing tells a box that such a client has gone. Its write waits in the socket, and the box catches up before it reads that.
 func TestAWriteOverHTTP3WhoseClientWasKilledUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	n := harness.Start(t, 5, 1)
+	n := harness.Start(t, harness.SitesWithRouted(t, 5), 1)
 	bs := useHTTP3(t, n, "live")
 	other := n.Boxes[0]
 	paused := n.Boxes[4]

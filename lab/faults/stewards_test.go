@@ -39,7 +39,7 @@ func TestRepairIsInTimeWhenTheStewardsGoTogether(t *testing.T) {
 		"paused": func(tr *trial, b *harness.Box) { tr.pause(b) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			tr := begin(t, 7, 1)
+			tr := begin(t, harness.SitesWithRouted(t, 7), 1)
 			tr.stock("idle", 100, mixed)
 			tr.load()
 			for _, b := range tr.unseatedStewards(2) {
@@ -54,7 +54,7 @@ func TestRepairIsInTimeWhenTheStewardsGoTogether(t *testing.T) {
 }
 
 func TestALeaderThatTakesMostUploadsGivesUpItsSeatUnderLoad(t *testing.T) {
-	tr := begin(t, 16, 1)
+	tr := begin(t, harness.SitesWithRouted(t, 16), 1)
 	tr.unseatedStewards(8)
 	tr.load()
 	publisher := tr.voters()[0]
