@@ -50,3 +50,14 @@ rejected: a history that lacks one of those is from before the upgrade.
 ## What was given up
 
 A rule that a restore from images brings back now deletes its files, where they were kept in doubt for an hour's releases. Nothing on such disks tells that from a power cut. After `recover` or `restore`, rules wait for the operator.
+
+## One file, two offers
+
+A holder with no intent has its file adopted under an id of its bytes. If another holder then showed the intent, the file was listed twice.
+
+| option | verdict |
+| --- | --- |
+| The holder with no intent waits. | It can't know who the others are, or whether they will return. |
+| The second offer is dropped. | The name and headers are lost. |
+| The first version is erased. | Three copies would go for one that may be rotten. |
+| **The first version takes the intent's name.** | Chosen. It becomes a staged file with one link, as a deploy's is, so no copy moves. The second holder's file becomes one more of its copies. |

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -122,5 +123,64 @@ func TestAFileThatAnEarlierFormatSetAsideIsAdoptedUnderItsName(t *testing.T) {
 	n.eventually("no orphan is left", func() bool { return n.shows("depot-1", "floor_orphans 0") && n.shows("quay-1", "floor_orphans 0") })
 	if left := must(filepath.Glob(filepath.Join(n.dir, "*", "data", "set-aside"))); len(left) > 0 {
 		t.Errorf("%v are still there", left)
+	}
+}
+
+// takeFloorFiles removes a box's floor and kept files that have some content, and gives the floor's paths.
+func takeFloorFiles(cfg Config, content string) (paths []string) {
+	for _, dir := range []string{"floor", "kept"} {
+		for _, path := range must(filepath.Glob(filepath.Join(cfg.DataDir, dir, "*"))) {
+			held, _ := os.ReadFile(path)
+			if string(held) == content && os.Remove(path) == nil && dir == "floor" {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+func TestAFileThatWasAdoptedWithNoNameIsListedOnceAfterAnotherHolderShowsItsIntent(t *testing.T) {
+	for name, areCopiesLost := range map[string]bool{"with its floor": false, "with no copy left": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			content := strings.Repeat("too large for the log of small copies ", 4000)
+			n := newNetwork(t)
+			late := n.configs["quay-1"]
+			intents := filepath.Join(late.DataDir, store.SidecarDir)
+			var lateFiles []string
+			n.giveUp(func() {
+				n.publish("depot-1", "maps/a.png", []byte(content))
+				n.stopEach("depot-1", "quay-1", "mall-1")
+				if err := os.Rename(intents, late.CredentialsDir+".intents"); err != nil {
+					t.Fatal(err)
+				}
+				lateFiles = takeFloorFiles(late, content)
+				takeFloorFiles(n.configs["mall-1"], content)
+				for _, cfg := range n.configs {
+					if err := os.RemoveAll(filepath.Join(cfg.DataDir, store.SidecarDir)); err != nil {
+						t.Fatal(err)
+					}
+				}
+			})
+			n.awaitFound("-/unnamed", content)
+
+			n.restartAll(func(cfg Config) error {
+				if areCopiesLost {
+					takeFloorFiles(cfg, content)
+				}
+				if cfg.Name != late.Name {
+					return nil
+				}
+				return errors.Join(os.RemoveAll(intents), os.Rename(late.CredentialsDir+".intents", intents), os.WriteFile(lateFiles[0], []byte(content), 0o600))
+			})
+			n.eventually("it has its name", func() bool {
+				return strings.Contains(string(n.get("mall-1", "-/list/lost+found/").body), "lost+found/maps/a.png@")
+			})
+			found := n.awaitFound("maps/a.png", content)
+			n.eventually("its erasure frees the disks", func() bool {
+				n.ask("DELETE", fmt.Sprint(n.configs["mall-1"].Listen, "/", found.Name, "?version=", found.Version), nil)
+				return n.floorFilesOf(content) == 0
+			})
+		})
 	}
 }

@@ -51,16 +51,8 @@ type Unsigned struct {
 	MD5      [16]byte
 }
 
-// AdoptedAs is the id under which the file is adopted. It follows from the bytes, so that
-// neither a rotten copy nor a lie can stand in the place of another holder's file of the upload.
-func (u Unsigned) AdoptedAs() object.UploadID {
-	sum := object.Sum(fmt.Appendf(nil, "unsigned %x %x %d", u.Upload, u.Root, u.Size))
-	id := object.UploadID(sum[:len(u.Upload)])
-	if u.Upload.IsEncoded() {
-		return id.AsEncoded()
-	}
-	return id
-}
+// AdoptedAs is the id under which the file is adopted.
+func (u Unsigned) AdoptedAs() object.UploadID { return catalog.UnsignedID(u.Upload, u.Root, u.Size) }
 
 // Adopt offers files to the leader, and returns once this box has those adoptions that were made. Outcomes says which.
 func (w *Writer) Adopt(ctx context.Context, orphans []Orphan) error {

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -141,6 +142,34 @@ func TestLostAndFoundIsPrivateAndTakesNoPublishOrSetting(t *testing.T) {
 		}
 		if !l.Bucket(object.LostFound).Private {
 			n.Error("it is public")
+		}
+	})
+}
+
+func TestAnIntentNamesTheFileThatWasAdoptedWithoutItAndAddsNoSecond(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		publisher := n.all[0]
+		meant := draft("maps/a")
+		meant.ContentType = "image/png"
+		ticket := n.at(publisher).Ticket(30 * time.Second)
+		orphan := n.signed(publisher, meant, ticket)
+		n.interrupt()
+		unnamed := n.offer(n.all[1], ledger.Orphan{Unsigned: &ledger.Unsigned{Upload: meant.Upload, Size: meant.Size, Root: meant.Root}})[0]
+		n.offer(loneHolder, orphan)
+		n.offer(loneHolder, orphan)
+		found := slices.DeleteFunc(n.at(loneHolder).List(object.LostFound+"/", "", 100), func(r object.Record) bool { return r.Deleted })
+		if len(found) != 1 || !strings.HasPrefix(string(found[0].Name), "lost+found/maps/a@") || found[0].ContentType != meant.ContentType {
+			n.Fatalf("lost+found has %+v", found)
+		}
+		rec, outcome := n.at(loneHolder).Outcome(meant.Upload, ticket)
+		if outcome != ledger.Orphaned || rec.Upload != unnamed.Upload || found[0].Stored != rec.Version {
+			n.Errorf("the holder is told %v of %+v", outcome, rec)
+		}
+		n.release(publisher, held{record: found[0]})
+		time.Sleep(time.Minute)
+		n.expectOutcome(loneHolder, "after its erasure", held{upload: meant.Upload, ticket: ticket}, ledger.Never)
+		if used, _ := n.at(loneHolder).Usage(object.LostFound); used != 0 {
+			n.Errorf("an empty lost+found uses %d bytes", used)
 		}
 	})
 }

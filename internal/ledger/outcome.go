@@ -33,7 +33,7 @@ func (p Provenance) place() Place {
 	return Place{Position: cmp.Or(p.Version, p.Ticket.Since), HistoryID: p.Ticket.HistoryID}
 }
 
-// A Fate is an outcome, with the record if that is Committed.
+// A Fate is an outcome, with the record if that is Committed. An Orphaned upload has one if its bytes were adopted under another id.
 type Fate struct {
 	Outcome UploadOutcome
 	Record  object.Record
@@ -125,8 +125,12 @@ func (e *Evidence) judge(p Provenance) Fate {
 		p.Ticket.Until = 0 // only an adoption settles it
 	}
 	if at, isSettled := e.catalog.Settlement(p.Upload, p.Ticket.Until); isSettled {
-		if rec, found := e.view.Lookup(at); found && rec.Upload == p.Upload {
+		rec, found := e.view.Lookup(at)
+		if found && rec.Upload == p.Upload {
 			return Fate{Outcome: Committed, Record: rec}
+		}
+		if found && rec.Upload == catalog.UnsignedID(p.Upload, rec.Root, rec.Size) {
+			return Fate{Outcome: Orphaned, Record: rec}
 		}
 		return Fate{Outcome: Never}
 	}

@@ -133,6 +133,9 @@ func (rp *Repairer) settleOffers(offers []offer) {
 		if fate.Outcome == ledger.Orphaned {
 			fate = fates[2*i+1]
 		}
+		if fate.Record.Version != 0 {
+			fate.Outcome = ledger.Committed // if under another id, the file must first take that
+		}
 		if fate.Outcome == ledger.Orphaned || fate.Outcome == ledger.Committed && !rp.becomeCopy(o.label.Upload, fate.Record) {
 			continue
 		}

@@ -338,6 +338,16 @@ func (s *step) raiseHorizon(bucket string, deletion object.Version) {
 
 // remove takes a record away from its name.
 func (s *step) remove(r object.Record) {
+	if isLink := s.unname(r); isLink {
+		s.unrefer(r.Name, r.Stored)
+		s.unlinkRun(&r)
+	} else {
+		s.unstore(r)
+	}
+}
+
+// unname takes a record out of its name's versions, and leaves its file as it is.
+func (s *step) unname(r object.Record) (isLink bool) {
 	s.settleName(r.Name)
 	s.reviewQueriesOf(&r)
 	s.dropTags(&r)
@@ -346,18 +356,13 @@ func (s *step) remove(r object.Record) {
 	if isWithheld(&s.View, r) {
 		s.Delete(withheld, nameKey(r.Name, r.Version))
 	}
-	isLink := string(s.Get(names, nameKey(r.Name, r.Version))) != present
+	isLink = string(s.Get(names, nameKey(r.Name, r.Version))) != present
 	s.Delete(names, nameKey(r.Name, r.Version))
 	s.setEvents(&r, isLink, false)
 	if r.Stored != 0 {
 		s.countLinks(r.Name.Bucket(), -1)
 	}
-	if isLink {
-		s.unrefer(r.Name, r.Stored)
-		s.unlinkRun(&r)
-	} else {
-		s.unstore(r)
-	}
+	return isLink
 }
 
 // unstore undoes store.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
@@ -26,9 +27,55 @@ func (s *step) adopt(c Command) {
 	if s.Format < Format4 || c.Until < s.Tick || isSettled {
 		return
 	}
-	s.Put(adoptions, string(upload[:]), encodeRow(s.Mark.Position))
 	newest, _ := before(&s.View, c.Record.Name, anyVersion)
+	if file, exists := s.adoptedUnsigned(&c.Record); exists {
+		s.Put(adoptions, string(upload[:]), encodeRow(file.Version))
+		s.renameAdopted(file, c.Record, newest)
+		return
+	}
+	s.Put(adoptions, string(upload[:]), encodeRow(s.Mark.Position))
 	s.publish(c.Record, newest)
+}
+
+// UnsignedID is the id under which an upload's file is adopted if it has no intent. It follows from the bytes, so that
+// neither a rotten copy nor a lie can stand in the place of another holder's file of the upload.
+func UnsignedID(upload object.UploadID, root object.Hash, size int64) object.UploadID {
+	sum := object.Sum(fmt.Appendf(nil, "unsigned %x %x %d", upload, root, size))
+	id := object.UploadID(sum[:len(upload)])
+	if upload.IsEncoded() {
+		return id.AsEncoded()
+	}
+	return id
+}
+
+// adoptedUnsigned finds the version that has an upload's bytes already, from a holder that had no intent.
+func (s *step) adoptedUnsigned(r *object.Record) (file object.Record, exists bool) {
+	id := UnsignedID(r.Upload, r.Root, r.Size)
+	version, isAdopted := get[object.Version](&s.View, adoptions, string(id[:]))
+	if s.Format < Format6 || !isAdopted {
+		return file, false
+	}
+	file = s.recordRow(version)
+	return file, file.Upload == id && !file.Staged
+}
+
+// renameAdopted lists a file under an intent's name and headers, and no longer under its own. It becomes a staged
+// version with one link, so it keeps its number, its holders and all its copies.
+func (s *step) renameAdopted(file, as, previous object.Record) {
+	if newest, _ := before(&s.View, file.Name, anyVersion); newest.Version == file.Version {
+		s.link(object.Record{Name: file.Name, Deleted: true, PublishedUnixMs: s.Time.UnixMs}, newest, newest)
+	}
+	s.unname(file)
+	s.reviewDeletion(file.Name)
+	file.Staged = true
+	s.putRecordRow(file)
+	s.versions.forget(file.Version)
+	s.Put(staged, nameKey(file.Name, file.Version), encodeRow(1))
+	link := asLink(as)
+	link.Stored = file.Version
+	link.Encoded = object.Encoded{}
+	s.link(link, previous, previous)
+	s.countLinks(object.LostFound, 1)
 }
 
 // isAdopted reports whether a command would publish an upload that was adopted, as one from before a recovery may.
