@@ -11,7 +11,7 @@ A new program may crash before it has read a flag, so going back can't be its jo
 | Replace the binary, and let systemd restart it | Not built. The unit can't write to `/usr`, a crash would loop for ever, and a container has no systemd. |
 | `exec` the new one, and leave a watchdog child | Not built. A crash ends the main process, and systemd or a container then kills the watchdog too. |
 | Try it as a child, and then `exec` it | Not built. Every box would restart twice. |
-| **The installed program waits as the parent** | Chosen. The process that systemd knows never ends. At the next start there is no parent: the installed program checks the signature, and `exec`s. |
+| **The installed program waits as the parent** | Chosen. The process that systemd knows never ends. At a later start there is no parent: the installed program checks the signature, and `exec`s. |
 
 The two talk by one small file, which the child changes when it has been ready, with news from the leader, for 5 s, or just before it gives its disk a later format. The programs are among the credentials, since a box
 that had lost its disk would otherwise return on a release that may be too old to follow the ledger.
@@ -20,7 +20,7 @@ That trial proved too short: [an independent check](audits/the-fleet.md) added t
 
 A program that hung on probation was not taken back. It now writes a byte to its parent's pipe each second, once the box has answered for its health, and two minutes with none end it.
 The pulse does not need the box to be well: a cut, or voters that are away, would then restart it and stop the upgrade. It can't show a hang of the riders' port alone.
-A box that is restarted on probation has no parent, and so does not go back.
+A box that was restarted on probation had no parent, so a program that failed only at its second start was never taken back. It now has one until a start after its probation.
 
 ## Who chooses a wave
 

@@ -99,8 +99,11 @@ type launcher struct {
 // launch runs the programs that the state names, and reports whether the installed one is to run the box.
 func (l launcher) launch(ctx context.Context) (isOwnTurn bool, _ error) {
 	st := l.adopt()
-	for st.Trial != "" {
+	for st.Trial != "" || st.IsOnProbation {
 		tried := st
+		if st.IsOnProbation { // the box has been restarted since the trial, and its probation begins again
+			tried = state{Installed: st.Installed, Current: st.Former, Trial: st.Current, Order: st.Order}
+		}
 		failure := "the box was stopped during the trial"
 		if !st.HasBegun {
 			var ended error
@@ -161,11 +164,12 @@ func (l launcher) adopt() state {
 	return state{}
 }
 
-// try runs the Trial until it ends, which is only at its next stop if it passes. failure is for if it has not.
+// try runs the Trial, or the program on probation, until it ends, which is only at its next stop if it passes. failure is for if it has not.
 func (l launcher) try(ctx context.Context, st state) (failure string, ended error) {
-	st.HasBegun = true
-	path, err := l.store.runnable(st.Trial)
-	if err == nil {
+	program := cmp.Or(st.Trial, st.Current)
+	path, err := l.store.runnable(program)
+	if err == nil && st.Trial != "" {
+		st.HasBegun = true
 		err = l.store.save(st)
 	}
 	if err != nil {
@@ -184,7 +188,7 @@ func (l launcher) try(ctx context.Context, st state) (failure string, ended erro
 	defer stop(nil)
 	child := exec.CommandContext(ctx, path)
 	child.Args = os.Args
-	child.Env = environment(programVariable + "=" + st.Trial)
+	child.Env = environment(programVariable + "=" + program)
 	child.Stdout = os.Stdout
 	child.Stderr = os.Stderr
 	child.ExtraFiles = []*os.File{childsEnd}
@@ -262,7 +266,7 @@ func (r *Running) Pass() error {
 		if !st.HasBegun {
 			return st
 		}
-		return state{Installed: st.Installed, Current: r.program, IsOnProbation: true, Former: st.Current}
+		return state{Installed: st.Installed, Current: r.program, IsOnProbation: true, Former: st.Current, Order: st.Order}
 	})
 }
 

@@ -155,3 +155,17 @@ func TestSilenceIsCountedFromTheLastPulse(t *testing.T) {
 		}
 	})
 }
+
+func TestTheBoxGoesBackFromAProgramThatCannotStartAgainOnProbation(t *testing.T) {
+	l := onTrial(t, "exit 3")
+	l.TrialTime = time.Hour
+	st := l.adopt()
+	st.HasBegun = true
+	running := Running{store: l.store, program: st.Trial, state: st}
+	running.Pass()
+	isBack, err := l.launch(t.Context())
+	st, _ = l.store.load()
+	if !isBack || err != nil || st.Current != "" || st.Order != "order" || !strings.Contains(st.Failure, "exit status 3") {
+		t.Errorf("going back is %v, with %+v: %v", isBack, st, err)
+	}
+}

@@ -2,6 +2,7 @@
 package waves
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -172,15 +174,28 @@ func TestOneCommandUpgradesEveryBoxThatHasTheKeyWithNoFailedRead(t *testing.T) {
 	if said := harness.MustRun(t, "status", "--dir", n.Dir); !strings.Contains(said, fmt.Sprintf("done: %d of %d boxes", len(n.keyed), len(n.Boxes))) {
 		t.Errorf("status says:\n%s", said)
 	}
-	// A box that is started again by its usual command runs the new program, with no parent.
+	// A box that is started again by its usual command runs the new program: once its probation is over, with no parent.
 	b := n.keyed[1]
 	b.Stop()
+	b.Start()
+	b.AwaitReady()
+	n.awaitAllOn(program)
+	b.Stop()
+	endProbation(t, b)
 	b.Start()
 	b.AwaitReady()
 	runs, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", b.PID))
 	if err != nil || !strings.HasSuffix(runs, launch.Digest(program)) {
 		t.Errorf("after a restart %s runs %s: %v", b, runs, err)
 	}
+}
+
+// endProbation does for a stopped box what ten minutes would.
+func endProbation(t *testing.T, b *harness.Box) {
+	path := filepath.Join(b.Argv[slices.Index(b.Argv, "--credentials")+1], "programs", "state.json")
+	state, err := os.ReadFile(path)
+	harness.Must(t, err)
+	harness.Must(t, os.WriteFile(path, bytes.Replace(state, []byte(`"on_probation":true`), []byte(`"on_probation":false`), 1), 0o600))
 }
 
 // killConductor kills the first box that is seen to have named a wave. Riders there go to a site-mate, unless that is changing.
@@ -224,6 +239,14 @@ func TestAProgramThatCrashesOrIsNotSignedStopsAtTheFirstWave(t *testing.T) {
 }
 
 func TestAProgramThatCrashesSoonAfterItsTrialIsTakenBackAndStatusSaysSo(t *testing.T) {
+	crashOnProbation(t, false)
+}
+
+func TestAProgramThatCrashesOnProbationIsTakenBackThoughItsBoxHasBeenRestarted(t *testing.T) {
+	crashOnProbation(t, true)
+}
+
+func crashOnProbation(t *testing.T, isRestarted bool) {
 	t.Parallel()
 	public, private := newKey(t)
 	n := &network{Network: harness.Start(t, 3, 2, "--trusted", "1"), t: t, key: private}
@@ -236,6 +259,11 @@ func TestAProgramThatCrashesSoonAfterItsTrialIsTakenBackAndStatusSaysSo(t *testi
 	said, _ := n.upgradeTo(fmt.Appendf(nil, "#!/bin/sh\necho $$ >%s\nexec %s \"$@\"\n", pidFile, harness.Binary(t)), private)
 	if !strings.Contains(said, "done: 1 of 6") {
 		t.Fatal("the box was not upgraded")
+	}
+	if isRestarted {
+		b.Stop()
+		b.Start()
+		b.AwaitReady()
 	}
 	harness.Must(t, exec.Command("sh", "-c", "kill -KILL $(cat "+pidFile+")").Run())
 	n.awaitAllOn(nil)
