@@ -8,6 +8,8 @@
 
 **Open.** No fix was built. It would give each newer version a copyset of its own, for good, to save copies that go when the box catches up.
 
+A stand-in could instead skip what the lagging box vouches for. But it is a named holder, so readers, audits and the count before letting go would each find it short.
+
 **Test.** `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` is expected to fail.
 
 **Cost.** None.
