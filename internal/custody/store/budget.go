@@ -13,6 +13,10 @@ import (
 // the room that it won to a rival reservation, but never to a demand copy.
 const reclaimTries = 8
 
+// ShortageGrace is how long demand copies outlast a shortage that all of them could not end. Another program may have filled the
+// file system for only a moment, and in a cut they can't be fetched again.
+const ShortageGrace = 3 * time.Second
+
 // A Budget shares a box's room for object bytes between floor copies and demand copies.
 // Bytes are reserved before they are written and released after they are removed, so it
 // holds at peak. Floor copies come first, and demand copies have the rest.
@@ -36,6 +40,8 @@ type Budget struct {
 	// pending is the part of the floor's and the kept bytes that is still on its way in.
 	pending           int64
 	refusedForTrashAt time.Time
+	// shortSince is when the file system came to be too short even with no demand copy, or zero.
+	shortSince time.Time
 }
 
 // Usage is a Budget at one moment, in bytes. Floor includes staged and stepped-back copies.
@@ -62,14 +68,20 @@ func (b *Budget) Footprint(n int64) int64 {
 
 // Fit keeps the limit to what the file system can provide, given that it has spare bytes beyond
 // those that others need. If that is negative, demand copies make way. It reports whether they
-// could make enough.
+// could make enough. If they could not, they stay for ShortageGrace.
 func (b *Budget) Fit(spare int64) (enough bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	possible := b.usage.Floor + b.usage.Kept + b.usage.Demand + spare - b.unwritten
 	b.usage.Limit = max(0, min(b.allowed, possible))
+	enough = possible >= b.usage.Floor+b.usage.Kept
+	if enough {
+		b.shortSince = time.Time{}
+	} else if b.shortSince.IsZero() {
+		b.shortSince = time.Now()
+	}
 	b.makeWayLocked(0)
-	return possible >= b.usage.Floor+b.usage.Kept
+	return enough
 }
 
 // MakeWay has demand copies make way, as far as they can, until n bytes are free.
@@ -83,7 +95,7 @@ func (b *Budget) MakeWay(n int64) {
 func (b *Budget) makeWayLocked(n int64) {
 	reclaim := b.reclaim
 	need := min(n-b.freeLocked(), b.usage.Demand)
-	if need > 0 {
+	if need > 0 && time.Since(b.shortSince) >= ShortageGrace {
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()

@@ -3,6 +3,8 @@ package store_test
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/store/storetest"
@@ -26,21 +28,30 @@ func TestACopyIsChargedForItsWholeBlocks(t *testing.T) {
 }
 
 func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
+	synctest.Test(t, shrinkAndGrowBack)
+}
+
+func shrinkAndGrowBack(t *testing.T) {
 	budget := store.NewBudget(100)
 	budget.OnPressure(budget.ReleaseDemand)
 	if budget.ReserveFloor(30) != nil || !budget.ReserveDemand(40) {
 		t.Fatal("no room in an empty budget")
 	}
 	for _, step := range []struct {
+		after  time.Duration
 		spare  int64
 		enough bool
 		want   store.Usage
 	}{
 		{spare: 10, enough: true, want: store.Usage{Limit: 80, Floor: 30, Demand: 40}},
 		{spare: -15, enough: true, want: store.Usage{Limit: 55, Floor: 30, Demand: 25}},
-		{spare: -35, enough: false, want: store.Usage{Limit: 20, Floor: 30}},
+		{spare: -35, enough: false, want: store.Usage{Limit: 20, Floor: 30, Demand: 25}},
+		{after: time.Second, spare: 0, enough: true, want: store.Usage{Limit: 55, Floor: 30, Demand: 25}},
+		{after: time.Minute, spare: -35, enough: false, want: store.Usage{Limit: 20, Floor: 30, Demand: 25}},
+		{after: store.ShortageGrace, spare: -35, enough: false, want: store.Usage{Limit: 20, Floor: 30}},
 		{spare: 500, enough: true, want: store.Usage{Limit: 100, Floor: 30}},
 	} {
+		time.Sleep(step.after)
 		if enough := budget.Fit(step.spare); enough != step.enough || budget.Usage() != step.want {
 			t.Errorf("with %d to spare: %v and %+v, not %+v", step.spare, enough, budget.Usage(), step)
 		}

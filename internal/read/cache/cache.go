@@ -48,6 +48,9 @@ type Cache struct {
 	gathering, flushing batch
 	unwrittenBytes      int
 	dropped             []chunkKey
+	// refused are held too, but the disk has failed to take them. Each Flush tries again.
+	refused      map[chunkKey]buffer.Bytes
+	refusedBytes int
 	// syncedBatch is the number of the last that was flushed. wasSaveSlow says that the last that a reader waited for took over saveWait.
 	syncedBatch uint64
 	wasSaveSlow bool
@@ -86,6 +89,7 @@ func Open(disk store.Disk, budget *store.Budget, floor *store.Floor) *Cache {
 	c := &Cache{
 		disk: disk, budget: budget, floor: floor, memory: newMemory(), checksums: newChecksums(),
 		versions: map[object.Version]*copyOf{}, gathering: batch{number: 1, chunks: map[chunkKey]buffer.Bytes{}},
+		refused:    map[chunkKey]buffer.Bytes{},
 		flushTimer: time.NewTimer(writeDelay), flushWanted: make(chan struct{}, 1), ticked: make(chan struct{}, 1),
 	}
 	c.flushTimer.Stop()
@@ -344,5 +348,6 @@ func (c *Cache) forgetLocked(key chunkKey) {
 	c.memory.forget(key)
 	c.removeUnwrittenLocked(&c.gathering, key)
 	c.removeUnwrittenLocked(&c.flushing, key)
+	c.removeRefusedLocked(key)
 	c.dropped = append(c.dropped, key)
 }

@@ -97,7 +97,7 @@ func TestTheRoomOfDissolvedCopiesIsGivenBackUnaskedOnceTheDiskTakesChanges(t *te
 	})
 }
 
-func TestAFailedWriteCostsOnlyItsOwnCopy(t *testing.T) {
+func TestAFailedWriteCostsNoCopyIfTheDiskIsMended(t *testing.T) {
 	for _, failure := range []error{syscall.ENOSPC, syscall.EIO, syscall.EROFS} {
 		medium := storetest.New(smallDisk)
 		c, _ := start(t, medium, smallDisk)
@@ -109,17 +109,54 @@ func TestAFailedWriteCostsOnlyItsOwnCopy(t *testing.T) {
 		medium.RefuseChanges(failure)
 		put(t, c, during)
 		c.Flush()
+		losses := c.Losses()
+		c.Flush()
+		if !canRead(c, during) || c.Losses() == losses {
+			t.Errorf("during %v, what was not written can't be read, or passes for saved", failure)
+		}
 		medium.RefuseChanges(nil)
 		put(t, c, after)
 		c.Flush()
-		if c.Has(during.Record, 0) {
-			t.Errorf("after %v, what was not written still counts", failure)
-		}
 		medium.LosePower(false)
 		c, _ = start(t, medium, smallDisk)
-		if !canRead(c, before) || !canRead(c, after) {
-			t.Errorf("%v cost another copy", failure)
+		if !canRead(c, before) || !canRead(c, during) || !canRead(c, after) {
+			t.Errorf("%v cost a copy", failure)
 		}
+	}
+}
+
+func TestACopyThatAFullDiskRefusedIsWrittenUnaskedOnceThereIsRoom(t *testing.T) {
+	withANewCopy(t, func(_ *Cache, medium *storetest.Disk, _ func()) {
+		medium.RefuseChanges(syscall.ENOSPC)
+		time.Sleep(time.Hour)
+		medium.RefuseChanges(nil)
+		time.Sleep(2 * writeDelay)
+		medium.LosePower(false)
+		if !hasTheCopy(t, medium) {
+			t.Error("the copy is gone")
+		}
+	})
+}
+
+func TestWhatADiskRefusesTakesBoundedMemoryWhichADropFrees(t *testing.T) {
+	const copyBytes = 1 << 20
+	medium := storetest.New(4 * maxRefusedBytes)
+	c, _ := start(t, medium, 4*maxRefusedBytes)
+	medium.RefuseChanges(syscall.ENOSPC)
+	var last version
+	for i := range maxRefusedBytes/copyBytes + 2 {
+		last = newVersion(i+1, copyBytes)
+		put(t, c, last)
+		c.Flush()
+	}
+	if c.refusedBytes > maxRefusedBytes || c.Has(last.Record, 0) {
+		t.Errorf("it keeps %d bytes in memory", c.refusedBytes)
+	}
+	for _, piece := range c.Pieces(0) {
+		c.Drop(piece)
+	}
+	if c.refusedBytes != 0 || len(c.refused) != 0 {
+		t.Errorf("with no copies it keeps %d bytes in memory", c.refusedBytes)
 	}
 }
 

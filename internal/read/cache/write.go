@@ -60,7 +60,10 @@ func (c *Cache) unwrittenLocked(key chunkKey) buffer.Bytes {
 	if data, ok := c.gathering.chunks[key]; ok {
 		return data
 	}
-	return c.flushing.chunks[key]
+	if data, ok := c.flushing.chunks[key]; ok {
+		return data
+	}
+	return c.refused[key]
 }
 
 func (c *Cache) removeUnwrittenLocked(from *batch, key chunkKey) {
@@ -110,7 +113,7 @@ func (c *Cache) closePack() {
 	c.pack.Close()
 }
 
-// Flush writes and syncs what has been put and dropped so far. A chunk that can't be written is dropped.
+// Flush writes and syncs what has been put and dropped so far. If any chunk can't be written, it counts a loss.
 func (c *Cache) Flush() {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -133,6 +136,7 @@ func (c *Cache) Flush() {
 	for _, key := range keys {
 		c.write(key)
 	}
+	c.writeRefused()
 	_ = c.pack.Sync() // a disk that fails refuses no read, and every chunk is verified when it is read
 
 	c.mu.Lock()
@@ -159,7 +163,7 @@ func (c *Cache) write(key chunkKey) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, isHeld := c.flushing.chunks[key]; isHeld && err != nil {
-		c.loseLocked(key)
+		c.keepRefusedLocked(key, data)
 	}
 	c.removeUnwrittenLocked(&c.flushing, key)
 }
