@@ -50,6 +50,8 @@ type call struct {
 	MinVersion object.Version `cbor:"4,keyasint,omitempty"`
 	// Seen is the text of all that the client's cookies say.
 	Seen string `cbor:"5,keyasint,omitzero"`
+	// Anchors go with Seen.
+	Anchors string `cbor:"183,keyasint,omitzero"`
 	// Newest is set when the client's box is up to date, to the version that it would serve.
 	// A host that can't do as well declines, so forwarding never hides a publish.
 	Newest object.Version `cbor:"6,keyasint,omitempty"`
@@ -422,7 +424,7 @@ func (s *Services) runOrReuse(ctx context.Context, from roster.Member, c call) r
 	if !known {
 		return run()
 	}
-	jar := s.Network.Resume(c.Seen, c.Lost)
+	jar := s.Network.Resume(c.Seen, c.Anchors, c.Lost)
 	r, _ := s.answers.reuse(ctx, &c, &service, &jar, run)
 	return r
 }

@@ -88,7 +88,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		jar.Confirmed(position)
 	}
 	routing := api.RoutingOf(r.Context())
-	c := call{Name: name, Seen: jar.SeenText(), Lost: jar.Lost(name), Release: routing.Release, SiteURI: []byte(routing.URI)}
+	c := call{Name: name, Seen: jar.SeenText(), Anchors: jar.Anchors(), Lost: jar.Lost(name), Release: routing.Release, SiteURI: []byte(routing.URI)}
 	c.Route = routing.RouteOf(s.Catalog, r.Host, name.Bucket())
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
 	if err != nil {

@@ -95,7 +95,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		return r.refused(errNotHere)
 	}
 	defer s.leave(h)
-	jar := s.Network.Resume(c.Seen, c.Lost)
+	jar := s.Network.Resume(c.Seen, c.Anchors, c.Lost)
 	lost := jar.Lost(c.Name) // this box may be able to tell more than the client's
 	c.Lost = session.Lost{Names: cmp.Or(lost.Names, c.Lost.Names), Release: max(lost.Release, c.Lost.Release)}
 	v, stale, err := s.versionFor(ctx, h, c, c.query(&jar))

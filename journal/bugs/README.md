@@ -13,7 +13,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [call-is-refused-while-its-service-compiles](call-is-refused-while-its-service-compiles.md) | a first call gets 503 after 9 s | `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
-| [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after many elections, a cut-off box refuses a client with cookies every name that it has read | `TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
@@ -308,6 +307,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [new-rule-calls-the-previous-releases-module](new-rule-calls-the-previous-releases-module.md) | a new release's rule ran the old release's module |
 | [newly-private-name-takes-a-services-client-back](newly-private-name-takes-a-services-client-back.md) | a cut-off box ignored the note for private names |
 | [ninth-public-address-is-not-followed](ninth-public-address-is-not-followed.md) | a venue's ninth change of public address was not followed |
+| [elections-in-a-cut-lock-a-cookie-out](elections-in-a-cut-lock-a-cookie-out.md) | after four elections, a cut-off box refused a client with cookies every name that it had read |
 | [old-name-hides-a-cookies-dropped-tenures](old-name-hides-a-cookies-dropped-tenures.md) | a client went backwards between two ledgers |
 | [old-rule-runs-a-new-module](old-rule-runs-a-new-module.md) | one release's rule ran the next release's module |
 | [one-slow-sync-makes-an-idle-publisher-refuse](one-slow-sync-makes-an-idle-publisher-refuse.md) | one slow sync had an idle box refuse publishes |

@@ -8,6 +8,6 @@
 
 **Fix.** That fix was undone. A later one must keep out any tenure that is older than one which was dropped.
 
-**Test.** None: the code is as it was before.
+**Test.** `TestAnOldNameFromAnotherLedgersBoxAnchorsNothingThatTheBoxHasNotChecked` in `internal/auth/session`, which came with the later fix.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open until then.

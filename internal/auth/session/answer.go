@@ -47,17 +47,18 @@ func (j *Jar) SetCookiesBeside(otherBytes int) []string {
 	}
 	j.Seen.merge(j.Shown)
 	j.Seen.marks = slices.DeleteFunc(j.Seen.marks, j.isRivals)
-	most := outlay{groups: groups, textBytes: min(maxBytes, bothTextsBytes-len(lost))}
-	return fit(most, otherBytes, func(o outlay) []string { return j.cookiesFor(o, news, lost) })
+	anchors := j.Anchors()
+	most := outlay{groups: groups, textBytes: min(maxBytes, bothTextsBytes-len(lost)-len(anchors))}
+	return fit(most, otherBytes, func(o outlay) []string { return j.cookiesFor(o, news, lost, anchors) })
 }
 
-func (j *Jar) cookiesFor(o outlay, news []note, lost string) (headers []string) {
+func (j *Jar) cookiesFor(o outlay, news []note, lost, anchors string) (headers []string) {
 	if lost != "" { // even if it is unchanged, or it would be the oldest, and the first to be dropped
 		headers = append(headers, j.network.wholeName+lostSuffix+"="+lost+j.attributes())
 	}
 	ends := j.notesToEnd(o.groups * groupNotes)
 	canary := j.nextCanary(ends)
-	whole := j.network.wholeName + "=" + j.network.textOf(&j.Seen, o.textBytes) + j.afterWhole(lost, news, ends, canary) + j.attributes()
+	whole := j.network.wholeName + "=" + j.network.textOf(&j.Seen, o.textBytes) + j.afterWhole(lost, anchors, news, ends, canary) + j.attributes()
 	if j.confirmed != 0 {
 		news = append(news, note{key: confirmedKey, version: j.confirmed})
 	} else {
@@ -148,7 +149,7 @@ func (j *Jar) nextCanary(ends []note) string {
 
 // afterWhole says when the new whole was written, and lists the seals that it covers: its own, those that may come of the request's groups, and those that it inherits.
 // For a client that has sent no note it has what was lost instead. A box that has yet to hear of the recovery passes that on.
-func (j *Jar) afterWhole(lost string, news, ends []note, canary string) string {
+func (j *Jar) afterWhole(lost, anchors string, news, ends []note, canary string) string {
 	if lost != "" && len(j.notes) == 0 {
 		return separator + lost
 	}
@@ -166,6 +167,9 @@ func (j *Jar) afterWhole(lost string, news, ends []note, canary string) string {
 		if n.isSeal() && ids.Len() < maxListed*idDigits {
 			ids.WriteString(n.key[len(sealSign):])
 		}
+	}
+	if anchors != "" {
+		ids.WriteString(stampSign + anchors)
 	}
 	return separator + separator + j.stamp(ends) + ids.String() + separator + canary
 }

@@ -22,6 +22,7 @@ const (
 	// An earlier build takes all after the first for what was lost, and that for damaged if there is more than one.
 	separator = "."
 	// stampSign ends each of the two fields that lead the whole's seals: where it was written, and its witness.
+	// It also begins the anchors that follow them, which an earlier build takes for more seals.
 	stampSign = ":"
 )
 
@@ -37,6 +38,8 @@ type Jar struct {
 	writtenAt object.Version
 	// witness is the id of the oldest note that the whole's answer left to the client.
 	witness string
+	// anchors is the text of the whole's.
+	anchors string
 	// notes are in the order in which they were sent, which for a browser is oldest first.
 	notes []note
 	// lost has the positions of all the cookies that this ledger lacks.
@@ -88,6 +91,7 @@ func (j *Jar) take(name, value string) {
 		if position, rest, found := strings.Cut(j.sealed, stampSign); found {
 			j.writtenAt = number(position)
 			j.witness, j.sealed, _ = strings.Cut(rest, stampSign)
+			j.sealed, j.anchors, _ = strings.Cut(j.sealed, stampSign)
 		}
 	case isLong && suffix == lostSuffix:
 		j.lostAsSent = value
@@ -132,7 +136,7 @@ func (j *Jar) Show(shown *Versions) { j.Shown.merge(*shown) }
 func (j *Jar) Bound(q *api.Query) {
 	j.Shown.Bound(q)
 	j.Seen.Bound(q)
-	if j.isAhead && q.MinPosition != 0 && j.reach > j.network.History.Position() {
+	if j.isAhead && q.MinPosition != 0 && q.MinPosition > j.checked() {
 		q.MinPosition = max(q.MinPosition, j.reach)
 	}
 	j.Lost(q.Name).Bound(q)

@@ -111,8 +111,8 @@ func (j *Jar) Recheck() bool {
 }
 
 // Resume is for a box that runs a call on another's behalf, and may be able to tell more of what the client has lost.
-func (n Network) Resume(seen string, lost Lost) Jar {
-	j := Jar{network: n, whole: seen, lostAsSent: lost.Names}
+func (n Network) Resume(seen, anchors string, lost Lost) Jar {
+	j := Jar{network: n, whole: seen, anchors: anchors, lostAsSent: lost.Names}
 	j.gather()
 	return j
 }

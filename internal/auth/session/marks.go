@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"harborline.example/tidewater/internal/object"
@@ -10,7 +11,7 @@ import (
 // Two that have the same history span at a position are the same up to there. So a note names the history span of its version, and the whole has
 // a mark for each history span of which it has a position. To a box that has another history span there, those positions are as good as given up.
 
-// maxMarks are kept, the latest. A box can check the older positions only once it has reached one of those, and until then it refuses.
+// maxMarks are kept, the latest. A box can check the older positions only once it has reached one of those, or by an anchor. Until then it refuses.
 const maxMarks = 4
 
 // A mark says that in the ledger that a client saw, one history span lasted from a position through another, at least.
@@ -19,6 +20,8 @@ type mark struct {
 	// isShort is set if an earlier build has left only the head of the id.
 	isShort bool
 }
+
+func latestFirst(a, b mark) int { return cmp.Compare(b.Through, a.Through) }
 
 // differsFrom reports whether a mark is known not to be of the history span that has an id. Zero is an unknown one's.
 func (m mark) differsFrom(id uint64) bool {

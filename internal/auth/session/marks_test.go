@@ -1,14 +1,12 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A rival is another recovery from the same backup, which began the same epoch.
@@ -260,31 +258,6 @@ func TestABoxThatHasNotReachedACookiesLatestHistorySpansGivesNoVersionOfAnotherL
 			}
 		}
 	}
-}
-
-// refusesAfterElections reports whether a box that was cut off at 700 refuses an unchanged name, to a client that has read on through some elections.
-func refusesAfterElections(c *client, count object.Version) bool {
-	whole := ledger{position: 900, elections: []object.Version{100}}
-	for i := range count {
-		whole.elections = append(whole.elections, 800+i)
-	}
-	c.history = whole
-	for i := range 200 {
-		c.ask(object.Name(fmt.Sprint("app/", i)), object.Version(400+i))()
-	}
-	for _, election := range whole.elections[1:] {
-		c.ask("news/latest", election)()
-	}
-	c.history = ledger{position: 700, elections: whole.elections[:1]}
-	return c.bound("app/199") > 700
-}
-
-func TestABoxThatHasMissedFourElectionsServesACookieTheNamesThatHaveNotChanged(t *testing.T) {
-	var symptom error
-	if refusesAfterElections(&client{}, 4) {
-		symptom = errors.New("the client is refused")
-	}
-	knownbug.Expect(t, "elections-in-a-cut-lock-a-cookie-out", symptom)
 }
 
 // A growing ledger is one that catches up, or gets an excerpt, during a read.

@@ -26,6 +26,8 @@ const (
 	rowCells = 32
 	// maxPairs bounds the work of a lookup. It is more than one cookie and its notes have.
 	maxPairs = 320
+	// goldenRatio stirs a number, as in Fibonacci hashing.
+	goldenRatio = 0x9e3779b97f4a7c15
 )
 
 type key [keyDigits]byte
@@ -213,7 +215,6 @@ func hashDigit(hash uint64, n int) byte { return digits[hash>>(64-n*digitBits)%b
 
 // hash is FNV-1a, stirred so that a name's last letter reaches the high bits. Every box must compute the same.
 func hash(text string) uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15 // as in Fibonacci hashing
 	h := fnv.New64a()
 	h.Write([]byte(text))
 	return (h.Sum64() ^ h.Sum64()>>32) * goldenRatio

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -113,7 +112,7 @@ func (v *Versions) textWithin(bytes int) string {
 	if v.isEmpty() {
 		return ""
 	}
-	slices.SortFunc(v.marks, func(a, b mark) int { return cmp.Compare(b.Through, a.Through) })
+	slices.SortFunc(v.marks, latestFirst)
 	width := widthOf(v.Highest())
 	var marks []byte
 	for _, m := range v.marks[:min(len(v.marks), maxMarks)] {
