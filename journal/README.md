@@ -146,6 +146,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 - [acme](acme.md): the boxes renew the riders' certificate
 - [all-the-parts](all-the-parts.md): a large read in a cut, or at a late box
+- [a-moments-full-disk](a-moments-full-disk.md): demand copies outlast it
 - [publishers-name](publishers-name.md): no name is both the riders' and the publishers'
 - [floating-addresses](floating-addresses.md): a browser outlives its box
 - [steering](steering.md): how a rider finds a box that is ready
