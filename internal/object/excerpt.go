@@ -87,6 +87,19 @@ func (t Terms) ReadAlike(other Terms) bool {
 	return t.Owner == other.Owner && slices.Equal(t.Revoked, other.Revoked) && slices.EqualFunc(t.Buckets, other.Buckets, BucketTerms.ReadsAlike)
 }
 
+// WithoutAccess leaves out who may read, and the headers that say so. Only a door goes by those.
+func (t Terms) WithoutAccess() Terms {
+	t.Revoked = nil
+	t.Buckets = slices.Clone(t.Buckets)
+	for i := range t.Buckets {
+		settings := &t.Buckets[i].Settings
+		settings.Private = false
+		settings.CORS = nil
+		settings.NoCookie = false
+	}
+	return t
+}
+
 // ReadsAlike is Terms.ReadAlike for one bucket.
 func (b BucketTerms) ReadsAlike(other BucketTerms) bool {
 	return reflect.DeepEqual(b.forReaders(), other.forReaders())

@@ -166,7 +166,14 @@ func (s *seeker) mayGoBy(q *api.Query, x *object.Excerpt) bool {
 		return was.Version != x.Entry(name).Newest.Version
 	}
 	isOriginsToSay := settings.Origin != "" && x.Entry(q.Name).Newest.Deleted && hasChanged(q.Name)
-	return !isOriginsToSay && !slices.ContainsFunc(q.RestsOn, hasChanged) && x.Terms.ReadAlike(s.Catalog.Terms(x.Topic))
+	if isOriginsToSay || slices.ContainsFunc(q.RestsOn, hasChanged) {
+		return false
+	}
+	ownTerms := s.Catalog.Terms(x.Topic)
+	if q.IsResolved { // its door will go by the excerpt
+		return x.Terms.WithoutAccess().ReadAlike(ownTerms.WithoutAccess())
+	}
+	return x.Terms.ReadAlike(ownTerms)
 }
 
 // lookup finds a staged version. The excerpt may be nil.

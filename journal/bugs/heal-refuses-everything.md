@@ -42,3 +42,5 @@ But where the rules had changed, a client with no cookie got the old redirect, m
 **Since.** Loans are gone, and with them the tests above. A request is [resolved by one excerpt](../one-resolution.md), under whatever settings, rules and tokens that has.
 What stays open: a service's call, and a read in a bucket that has had an origin, wait if the bucket's settings have changed, since those are run by the box's own catalogue. So does whatever has changed across a recovery.
 `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` in `internal/read/delivery` is expected to fail.
+
+An origin's files no longer wait for a change of privacy, tokens, CORS or `--no-cookie`, since only the door goes by those: `TestALateBoxServesAnOriginsFileUnderAnExcerptsNewRightsButNotItsNewQueries`.

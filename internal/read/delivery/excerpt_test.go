@@ -24,6 +24,8 @@ type lag struct {
 	isUntold atomic.Bool
 	// settings are bucket b's in each excerpt, and not in their own catalogues.
 	settings atomic.Pointer[object.Bucket]
+	// origin is bucket b's in their own catalogues.
+	origin   atomic.Pointer[string]
 	excerpts sync.Map // the last, by name
 	// pages has the parts that they have been sent, by page. losesPages is set if no more come.
 	pages      sync.Map
@@ -74,8 +76,15 @@ func (l laggingLedger) Await(ctx context.Context, v object.Version) error {
 	return ctx.Err()
 }
 
-func (laggingLedger) Terms(object.Topic) object.Terms {
-	return object.Terms{Buckets: []object.BucketTerms{{Name: "b"}}}
+func (l laggingLedger) Terms(object.Topic) object.Terms {
+	return object.Terms{Buckets: []object.BucketTerms{{Name: "b", Settings: l.Bucket("b")}}}
+}
+
+func (l laggingLedger) Bucket(string) (settings object.Bucket) {
+	if origin := l.origin.Load(); origin != nil {
+		settings.Origin = *origin
+	}
+	return settings
 }
 
 func (l laggingLedger) IsAnswered() bool { return !l.isCutOff.Load() }
@@ -251,6 +260,28 @@ func TestAnOriginsReadGoesByAnExcerptOnlyWhileTheNamesThatItRestsOnAreUnchanged(
 		}
 		if o := r.try("c0", api.Query{Name: alias.Name, RestsOn: []object.Name{changed.Name}}); !refusedFor(o, object.NotNow) {
 			t.Errorf("by a name that has changed, it got version %d (%v)", o.Record.Version, o.err)
+		}
+	})
+}
+
+func TestALateBoxServesAnOriginsFileUnderAnExcerptsNewRightsButNotItsNewQueries(t *testing.T) {
+	behind(t, func(r *rig, late *lag) {
+		const origin = "https://origin.example"
+		changed := r.publish("b/map", kb, "a0")
+		late.origin.Store(new(origin))
+		late.settings.Store(&object.Bucket{Origin: origin, Private: true, NoCookie: true, CORS: []object.CORSRule{{}}})
+		q := api.Query{Name: changed.Name, IsResolved: true}
+		outdated := api.AsOutdated(r.try("c0", q).err)
+		if outdated == nil {
+			t.Fatal("its door was not told to resolve it again")
+		}
+		q.Excerpt = outdated.Excerpt
+		if o := r.try("c0", q); o.Record.Version != changed.Version || !o.Private {
+			t.Errorf("resolved again, it got version %d (private %v, %v)", o.Record.Version, o.Private, o.err)
+		}
+		late.settings.Store(&object.Bucket{Origin: origin, IgnoreQuery: true})
+		if o := r.try("c0", api.Query{Name: changed.Name, IsResolved: true}); !refusedFor(o, object.NotNow) || api.AsOutdated(o.err) != nil {
+			t.Errorf("with other questions for the origin, it got version %d (%v)", o.Record.Version, o.err)
 		}
 	})
 }
