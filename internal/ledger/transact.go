@@ -28,6 +28,11 @@ func (view *View) First(prefix, after string) (object.Record, bool) {
 	return view.catalog.First(prefix, after)
 }
 
+// FirstFile is First, but passes over as many deletions as it cheaply can. passed is at or above their versions.
+func (view *View) FirstFile(prefix, after string) (r object.Record, ok bool, passed object.Version) {
+	return view.catalog.FirstFile(prefix, after)
+}
+
 // Save returns once an entry that this box has is on three boxes in two sites. Its own write may have ended before that.
 func (w *Writer) Save(ctx context.Context, position object.Version) error {
 	return w.savers.await(ctx, position, w.config.Self.Box, nil)

@@ -209,6 +209,20 @@ func (f *files) reaches(ctx context.Context, position object.Version) bool {
 	return f.refusal == nil && f.services.Catalog.Await(ctx, position) == nil
 }
 
+// nextPage gives a listing up to limit more records. Once that has met many deletions, it passes over those that it can.
+func (f *files) nextPage(ctx context.Context, prefix, after string, limit, deletions int) []object.Record {
+	catalog := f.services.Catalog
+	if deletions < transact.MaxDeletionsListed || ctx.Err() != nil {
+		return catalog.List(prefix, after, limit)
+	}
+	record, ok, _ := catalog.FirstFile(prefix, after)
+	f.noteBucket(catalog.Position()) // the latest deletion's own version could tell of a hidden name
+	if !ok {
+		return nil
+	}
+	return []object.Record{record}
+}
+
 // list finds up to limit names directly below prefix, as this box's catalogue has them. Dir says whether the folder exists,
 // as it does if it has only the key by which S3 tools mark an empty one.
 func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAnswer {
@@ -229,8 +243,9 @@ func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAn
 	after := ""
 	lost := f.lost
 	pageRecords := 1
+	deletions := 0
 	for len(entries) < limit {
-		page := f.services.Catalog.List(prefix, after, pageRecords)
+		page := f.nextPage(ctx, prefix, after, pageRecords, deletions)
 		f.listed += len(page)
 		if f.listed > transact.MaxListed {
 			f.refusal = transact.ErrListedTooMany
@@ -259,6 +274,9 @@ func (f *files) list(ctx context.Context, prefix string, limit int) guest.FileAn
 				lost = lost.After(subfolder(prefix+entry), record.Version)
 			} else if dir {
 				lost = lost.After(subfolder(prefix+entry), math.MaxUint64) // any name that exists keeps it in the listing
+			}
+			if record.Deleted {
+				deletions++
 			}
 			exists = exists || !record.Deleted
 			if record.Deleted || entry == "" {

@@ -284,6 +284,13 @@ func (v view) List(prefix, after string, limit int) (page []object.Record) {
 	return page
 }
 
+func (v view) FirstFile(prefix, after string) (first object.Record, ok bool, _ object.Version) {
+	for _, first = range v.List(prefix, after, 1) {
+		ok = true
+	}
+	return first, ok, 0
+}
+
 func (v view) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -56,6 +56,7 @@ const (
 // A Catalog is the part of the ledger that services need.
 type Catalog interface {
 	api.Confirmer
+	transact.FileFinder
 	Roster() *roster.Roster
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket

@@ -56,6 +56,14 @@ func (f *files) noteRecord(record *object.Record) {
 	}
 }
 
+// noteBucket holds the client to a position for every name of the bucket, as a release does.
+func (f *files) noteBucket(position object.Version) {
+	names := object.Name(f.bucket + "/")
+	f.jar.Shown.NoteRelease(names, position)
+	f.told.NoteRelease(names, position)
+	f.newest = max(f.newest, position)
+}
+
 // noteWritable follows a look at writable names, or a write of some.
 func (f *files) noteWritable(version object.Version) {
 	f.hasUsedHidden = true

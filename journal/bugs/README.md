@@ -32,7 +32,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload | `TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded` |
 | [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
-| [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals can't be looked at | `TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
@@ -64,6 +63,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals couldn't be looked at |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name failed while its `Client` watched that name |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day |
 | [second-cut-of-a-home-gets-one-second](second-cut-of-a-home-gets-one-second.md) | a holder behind NAT whose home is cut off twice is given up too soon |

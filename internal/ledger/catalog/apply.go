@@ -21,7 +21,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 		part := entries[:len(commands)]
 		entries = entries[len(commands):]
 		before := c.mirror()
-		s := step{Summary: before.summary, newest: c.newest, versions: &c.versions, buckets: before.buckets, members: before.members}
+		s := step{Summary: before.summary, newest: c.newest, versions: &c.versions, folders: &c.folders, buckets: before.buckets, members: before.members}
 		s.changes = c.changes[:0]
 		s.touched = c.touchedAfter(before)
 		c.update(func(edit *tables.Edit) {
@@ -46,6 +46,7 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 			}
 			edit.Put(summary, "", encodeRow(after.summary))
 			edit.Mirror = after
+			c.folders.follow(&edit.View, s.indexed)
 			c.hasUntoldErasure.Store(slices.ContainsFunc(s.changes, func(change Change) bool { return change.Erased }))
 		})
 		for i := range s.changes {
@@ -80,10 +81,13 @@ type step struct {
 	Summary
 	newest   *newestCache
 	versions *versionCache
+	folders  *folderIndexes
 	buckets  *bucketIndex
 	members  *membership // before the first of the entries
 	changes  []Change
 	touched  *touched
+	// indexed are the names whose rows have changed, of those that folders covers.
+	indexed []object.Name
 	// lacksTags is set once the settings are known to have no version's tags.
 	lacksTags     bool
 	enrolled      []enrolment // those that have changed, in order

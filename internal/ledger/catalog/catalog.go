@@ -128,6 +128,7 @@ type Catalog struct {
 	caching  sync.RWMutex
 	newest   *newestCache
 	versions versionCache
+	folders  folderIndexes
 	// past mirrors the history spans that have ended, and is read again when it is first needed after another has.
 	past atomic.Pointer[pastHistorySpans]
 

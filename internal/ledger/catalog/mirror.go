@@ -43,6 +43,7 @@ func (c *Catalog) remember(v *tables.View, put func()) {
 func (c *Catalog) load(v *tables.View) {
 	c.newest.clear()
 	c.versions.clear()
+	c.folders.forgetUnder("")
 	c.past.Store(nil)
 	m := &mirror{members: readMembers(v), buckets: indexBuckets(v)}
 	m.summary, _ = get[Summary](v, summary, "")

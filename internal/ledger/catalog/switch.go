@@ -170,6 +170,7 @@ func (s *step) beginSwitch(sw Switch) {
 	if !s.settle(sw) {
 		s.changes = append(s.changes, Change{Switched: true})
 		s.newest.forgetUnder(sw.Bucket + "/")
+		s.folders.forgetUnder(sw.Bucket + "/")
 		s.noteChanged(&object.Record{Name: sw.name(""), Deleted: true})
 	}
 }

@@ -53,11 +53,20 @@ func (t *touched) after(position object.Version) object.SlotList {
 
 // Put is the Edit's. Every change of a row passes here, so no kind of entry can change a name unnoticed.
 func (s *step) Put(table tables.Table, key string, value []byte) {
-	if table == names && s.touched != nil {
+	if table == names {
 		name, _ := splitNameKey(key)
-		s.touched.at[object.NameSlot(name)].Store(uint64(s.Mark.Position))
+		s.noteRowChange(name)
 	}
 	s.Edit.Put(table, key, value)
+}
+
+func (s *step) noteRowChange(name object.Name) {
+	if s.touched != nil {
+		s.touched.at[object.NameSlot(name)].Store(uint64(s.Mark.Position))
+	}
+	if s.folders.covers(name) {
+		s.indexed = append(s.indexed, name)
+	}
 }
 
 // Delete is the Edit's, by way of Put.

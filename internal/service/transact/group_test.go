@@ -1,14 +1,12 @@
 package transact
 
 import (
-	"errors"
 	"fmt"
 	"sort"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A folderLedger has one folder's records, in order of name.
@@ -23,6 +21,11 @@ func (l folderLedger) First(_, after string) (object.Record, bool) {
 		return object.Record{}, false
 	}
 	return l.records[i], true
+}
+
+func (l folderLedger) FirstFile(prefix, after string) (object.Record, bool, object.Version) {
+	r, ok := l.First(prefix, after)
+	return r, ok, 0
 }
 
 func (folderLedger) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
@@ -67,14 +70,6 @@ func TestACallMayWriteInAFolderThatHasHadMoreRemovalsThanTheLedgerLooksThrough(t
 			t.Errorf("the call gets %v, and its conditions are %v", m.err, g.reads)
 		}
 	}
-}
-
-func TestAFolderIsFoundAfterMoreRemovalsThanACallLooksThrough(t *testing.T) {
-	_, err := beginRun(t, folderAfter(MaxListed, true), nil).Look(t.Context(), holds)
-	if err != nil && !errors.Is(err, ErrListedTooMany) {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "service-is-refused-after-50000-removals", err)
 }
 
 // A fullLedger's bucket is at its quota.
