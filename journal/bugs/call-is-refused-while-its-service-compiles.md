@@ -21,5 +21,6 @@ Three boxes ran on two cores of a shared machine, and one was called until the `
 So reads may lose some milliseconds while a service compiles. Other work on those cores was not controlled.
 
 **Open.** To wait longer would break the 10 s within which a service that runs away is promised its 504. An interpreter loads six times sooner, but would be a second engine, ten times slower, so a call near its limit would get 504 where it now gets 503.
+To count a call's time from the end of its compile breaks the same promise, since nothing says beforehand which call will run away.
 
 **Test.** `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` in `internal/service` is expected to fail. `TestACompilerKeepsTheBoxsPriorityWhileTheAllowanceLasts` has the part that is mended.

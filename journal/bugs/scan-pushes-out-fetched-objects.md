@@ -8,4 +8,7 @@
 
 **Open.** Boxes would have to report reads to the ledger, and a reader who repeats the scan would still win. That was not tried. A quota that holds the whole origin ends it.
 
+Every read of such a bucket passes `origin.Reader.openBacked`, so a box could report a second read there, and the ledger move that version to a queue that goes last. That queue needs a bound of its own, or new fetches would have no room.
+The shelter counts on the oldest going first, so it would have to count only the rest, and [crowds](origin-crowd-evicts-what-it-just-fetched.md) would have less room than now.
+
 **Test.** `TestAScanOfAnOriginPushesOutNothingThatOthersRead` in `internal/ledger/catalog` is expected to fail.
