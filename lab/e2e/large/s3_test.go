@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -134,4 +135,33 @@ func TestPiecesThatGotFloorsGoWithAnAbortOrAreJoinedIntoOneFile(t *testing.T) {
 	n.expectOnly(pieceBytes)
 	whole, _ := io.ReadAll(clip.section(0, pieceBytes))
 	harness.Must(t, harness.OnFloor(n.Boxes, harness.Object{Name: "films/match", Bytes: whole}))
+}
+
+func TestAfterARestartOnlyTheUploadWhoseOwnVersionWasErasedIsRefused(t *testing.T) {
+	n := start(t, 3, 1)
+	clip := newFilm(1000)
+	erased := n.beginMultipart(clip)
+	erased.send(0, 1)
+	unfinished := n.beginMultipart(clip)
+	unfinished.send(0, 1)
+	parts := filepath.Join(n.Boxes[0].DataDir, "parts")
+	image := t.TempDir()
+	harness.Must(t, os.CopyFS(image, os.DirFS(parts)))
+
+	harness.Must(t, erased.complete(1, clip))
+	object, err := erased.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: erased.Bucket, Key: erased.Key})
+	harness.Must(t, err)
+	_, err = erased.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: erased.Bucket, Key: erased.Key, VersionId: object.VersionId})
+	harness.Must(t, err)
+	n.Boxes[0].Kill()
+	harness.Must(t, os.RemoveAll(parts))
+	harness.Must(t, os.CopyFS(parts, os.DirFS(image)))
+	n.Boxes[0].Start()
+	n.Boxes[0].AwaitReady()
+
+	if err := erased.complete(1, clip); err == nil || !strings.Contains(err.Error(), "NoSuchUpload") {
+		t.Errorf("the upload that had been published got %v", err)
+	}
+	harness.Must(t, unfinished.complete(1, clip))
+	clip.expect(t, n.Boxes[0], "films/match", 0, clip.size)
 }
