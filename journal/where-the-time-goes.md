@@ -152,3 +152,24 @@ It found no wrong byte, no client going backwards and no floor broken. [What the
 
 The whole target can be paid for once: 250 machines for under half an hour. The fit above gives such a machine 7.2 of its eight cores, but it was made at a tenth of the reads, and may not hold at ten times that.
 No machine has yet carried sixteen of this round's boxes at their full load. So: **does one have room to spare, and how long does each step of the run take?** 400 boxes on 25 machines answer that, and can be set beside the earlier run of 400.
+
+## The fourth table: 400 boxes at their full load
+
+**A machine has room only while it is not robbed.** Two builds ran once each, one after the other, on the same 25 machines, for 84 core-hours. Twenty of those went on machines that stood idle after the second run had ended early.
+
+| | [`c1f9dc90`](runs/400-c1f9dc90.txt) | [0.3.0](runs/400-3984dbec.txt) | [`68fb47c8`](runs/400-68fb47c8.txt), before 0.3.0, on other machines |
+| --- | --: | --: | --: |
+| the machines' time that was stolen | 14% | 17% | 4% |
+| how it ended | played to the end | stopped at 94 s, as collapsed | played to the end |
+| reads that failed in the warmup | 0.9% | 7.0% | 0 |
+| in the whole run, with a box and a copy in reach | **0.82%** | | 0.0008% |
+| an ordinary box in the warmup: messages a second, and share of a core | 377, 15% | 512, 17% | |
+| the largest box, MB | **520** | | 163 |
+
+So the worse figures than `68fb47c8`'s are at least partly the machines'. The lab's rule for a collapse counts tries, which this round's refusals cut short, so the failed reads are the fairer comparison.
+
+Nearly all of the failures were on five machines. The three that were traced had lost 50 to 60% of their time for 40 to 70 s. There the boxes used as much CPU as when calm, failed most of their reads,
+and grew threefold. Each was prompt again about 10 s after the theft ended. Promise 4 was broken 145,350 times, and no byte was wrong.
+
+Measured from outside, the median machine used 71% of its CPU in the flash crowd and 64% when calm, and the busiest 84% and 80%. The boxes took 2.4 cores of a machine, and the lab 1.0.
+The profile is flat: system calls are 28%, the scheduler 11%, and no function of the product's is over 1% by itself. Of 96 GB fetched ahead, 36% were read.
