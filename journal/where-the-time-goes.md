@@ -173,3 +173,11 @@ and grew threefold. Each was prompt again about 10 s after the theft ended. Prom
 
 Measured from outside, the median machine used 71% of its CPU in the flash crowd and 64% when calm, and the busiest 84% and 80%. The boxes took 2.4 cores of a machine, and the lab 1.0.
 The profile is flat: system calls are 28%, the scheduler 11%, and no function of the product's is over 1% by itself. Of 96 GB fetched ahead, 36% were read.
+
+## The questions for the last runs
+
+**The whole target was not run.** The run with few readers comes before it, and has not passed. The plan also finds 250 machines 115% full, where it found those 25 machines 122% full, and their busiest 220% where it found 158%.
+So it would show robbed machines saturating, which the 400 have shown for a twentieth of the price. And its steps add up to about 1,540 s, of the 1,650 that could still be paid for.
+
+1. **Do 4,000 boxes with few readers break no promise, once starved boxes keep their goodput and less is guessed?** It takes 128 machines, since 108 saturated.
+2. If they stay up: **how much more does a box cost at its full load among hundreds of sites than among 59?** That says how many machines the whole target needs. The same machines hold half of it: 2,000 boxes, with all of its objects and publishes.
