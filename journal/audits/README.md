@@ -3,6 +3,7 @@
 Independent checks of the promises, and of changes to the tests. Each describes the commit that it names, failures included. How the checks
 were designed is in [the journal](../README.md#checking-the-promises).
 
+- [closing-check](closing-check.md): the last check of format 6, with large versions, expectations, HTTP/3 and an upgrade; the promises that became weaker
 - [outside-check](outside-check.md): the runs of [lab/promises](../../lab/promises/README.md), and what they found
 - [judges-excuses](judges-excuses.md): what both judges excused, what they still do, and runs with data format 5
 - [doors-with-real-tools](doors-with-real-tools.md): Chromium, ffmpeg and S3 tools at the HTTP and S3 ports, by HTTP/1.1 and 2

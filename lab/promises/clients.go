@@ -93,6 +93,10 @@ func sizes(name string) (least, most int) {
 	switch {
 	case strings.Contains(name, "/huge/"):
 		return 20 << 20, 50_000_000
+	case name == filmName:
+		return largestPlain + 1<<20, largestPlain + 24<<20
+	case isTile(name):
+		return 100, 900
 	case name == partsName:
 		return partBytes + 100_000, partBytes + 900_000
 	case strings.Contains(name, "/large/"):
@@ -192,7 +196,7 @@ func (t *trial) readOf(name string, d dice) (*Op, extras) {
 	switch {
 	case d.chance(0.05):
 		op.Kind = "head"
-	case d.chance(0.15) || least >= 1<<20 && d.chance(0.8) || least >= 20<<20 && d.chance(0.97):
+	case d.chance(0.15) || least >= 1<<20 && d.chance(0.8) || least >= 20<<20 && d.chance(0.97) || isBulk(name):
 		op.Range = rangeOf(name, d)
 	}
 	if isText(name) && d.chance(0.7) {
@@ -282,6 +286,15 @@ func (t *trial) startClients() {
 	t.loop(0.1, t.ranger)
 	t.loop(1.5, t.mover)
 	t.loop(1, t.inquirer)
+	if t.former == "" {
+		t.startExpectingClients()
+	}
+	if t.usesHTTP3() {
+		t.startHTTP3Clients()
+	}
+	if t.large {
+		t.startLargeClients()
+	}
 }
 
 // A rider reads the newest versions, one request at a time, and changes box at every read.
@@ -289,6 +302,7 @@ type rider struct {
 	*trial
 	id, style string
 	names     []string
+	atHost    bool
 	last      string
 	seen      map[string]uint64
 	tags      map[string]heldTag
@@ -315,10 +329,11 @@ func (r *rider) readAt(b *box, name string, d dice) {
 	op, x := r.readOf(name, d)
 	op.Client = r.id
 	op.Style = r.style
+	op.AtHost = r.atHost
 	switch r.style {
 	case "header":
 		op.Min = r.seen[op.Name]
-		op.S3 = d.chance(0.2)
+		op.S3 = d.chance(0.2) && !r.atHost
 	case "etag", "browser":
 		op.Held = r.tags[op.Name].version
 		x.etag = r.tags[op.Name].text

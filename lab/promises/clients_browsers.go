@@ -27,6 +27,9 @@ func urlOf(op *Op) *url.URL {
 	if op.Kind == "browse" {
 		path = strings.TrimPrefix(op.Name, shopBucket)
 	}
+	if op.AtHost {
+		path = op.Name[strings.IndexByte(op.Name, '/'):]
+	}
 	return &url.URL{Scheme: "https", Host: cookieHost, Path: path}
 }
 

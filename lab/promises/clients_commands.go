@@ -30,7 +30,7 @@ type info struct {
 }
 
 func (t *trial) tool(ctx context.Context, urls []string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, t.binary, append(args, "--json")...)
+	cmd := exec.CommandContext(ctx, t.program(), append(args, "--json")...)
 	cmd.Env = append(os.Environ(), "TIDEWATER_URL="+strings.Join(urls, ","), "TIDEWATER_TOKEN="+t.net.Token)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd

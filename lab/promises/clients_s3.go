@@ -56,7 +56,7 @@ func (a s3Answer) version() uint64 {
 }
 
 func (t *trial) callS3(b *box, call s3Call) s3Answer {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patienceFor(call.name))
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, call.method, b.S3URL+"/"+call.name, bytes.NewReader(call.body))
 	request.URL.RawQuery = call.query
@@ -120,17 +120,27 @@ func (u *upload) completion() s3Call {
 	return s3Call{method: "POST", name: u.name, query: "uploadId=" + u.id, body: append(body, "</CompleteMultipartUpload>"...)}
 }
 
-// sendInParts uploads a put's content in two parts, and gives nil if that failed.
+// sendInParts uploads a put's content in two parts, or a large one in many, each of which it repeats through a fault. It gives nil if that failed.
 func (t *trial) sendInParts(op *Op, b *box) *upload {
 	u := t.beginUpload(op.Name, b)
 	if u == nil {
 		return nil
 	}
 	data := t.library.get(op.Sent).data
-	for part := range slices.Chunk(data, len(data)/2+1) {
+	size := len(data)/2 + 1
+	send := t.callS3
+	if op.Large != 0 {
+		t.library.get(op.Sent).inParts.Store(true)
+		size = s3PartBytes
+		send = t.insistS3
+	}
+	for part := range slices.Chunk(data, size) {
+		if op.Large == 0 {
+			t.library.addS3Part(op.Name, part)
+		}
 		call := u.nextPart()
 		call.body = part
-		answer := t.callS3(b, call)
+		answer := send(b, call)
 		if answer.status != 200 {
 			return nil
 		}

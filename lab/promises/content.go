@@ -17,11 +17,17 @@ import (
 // A content is the body of one upload. No two are alike, and no two of one name have the same size,
 // so even a HEAD or a short range says which it is of.
 type content struct {
-	id     int
-	name   string
-	data   []byte
-	kept   atomic.Bool // acknowledged, and never asked to be released
-	listed atomic.Bool // among its name's versions at the end
+	id   int
+	name string
+	data []byte
+	*fate
+}
+
+// A fate is what has become of an upload. A large one's parts share it.
+type fate struct {
+	inParts atomic.Bool // sent by a multipart upload, whose parts may outlast a run if it is not completed
+	kept    atomic.Bool // acknowledged, and never asked to be released
+	listed  atomic.Bool // among its name's versions at the end
 }
 
 type library struct {
@@ -29,10 +35,11 @@ type library struct {
 	all      []*content
 	byName   map[string][]*content
 	byDigest map[[32]byte]int
+	parts    map[int][]int // by the large content that they are of
 }
 
 func newLibrary() *library {
-	return &library{byName: map[string][]*content{}, byDigest: map[[32]byte]int{}}
+	return &library{byName: map[string][]*content{}, byDigest: map[[32]byte]int{}, parts: map[int][]int{}}
 }
 
 func isText(name string) bool {
@@ -45,7 +52,7 @@ func (l *library) make(name string, size int) *content {
 	for slices.ContainsFunc(l.byName[name], func(c *content) bool { return len(c.data) == size }) {
 		size++
 	}
-	c := &content{id: len(l.all) + 1, name: name, data: make([]byte, size)}
+	c := &content{id: len(l.all) + 1, name: name, data: make([]byte, size), fate: &fate{}}
 	l.all = append(l.all, c)
 	l.byName[name] = append(l.byName[name], c)
 	l.mu.Unlock()
@@ -59,6 +66,9 @@ func (l *library) make(name string, size int) *content {
 		}
 	}
 	copy(c.data, fmt.Sprintf("%09d\n", c.id))
+	if size > largestPlain {
+		stamp(c)
+	}
 	digest := sha256.Sum256(c.data)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -70,7 +80,7 @@ func (l *library) make(name string, size int) *content {
 func (l *library) add(name string, bytesOf func(id int) []byte) *content {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := &content{id: len(l.all) + 1, name: name}
+	c := &content{id: len(l.all) + 1, name: name, fate: &fate{}}
 	c.data = bytesOf(c.id)
 	l.all = append(l.all, c)
 	l.byName[name] = append(l.byName[name], c)

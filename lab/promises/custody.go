@@ -38,6 +38,7 @@ func (t *trial) lostAndFound() (found []*Op) {
 // readAdopted takes a name of the form lost+found/BUCKET/KEY@POSITION-ID.
 func (t *trial) readAdopted(name string, b *box) *Op {
 	meant, _, _ := strings.Cut(strings.TrimPrefix(name, foundBucket), "@")
+	meant, _, _ = strings.Cut(meant, ".part-")
 	op := &Op{Kind: "adopted", Name: meant, Upload: name[strings.LastIndexByte(name, '-')+1:]}
 	t.begin(op, b)
 	defer func() { op.T1 = t.rec.now() }()
@@ -77,6 +78,8 @@ func (t *trial) keptCopies() map[int][]*box {
 	return trustedHolders
 }
 
+func (t *trial) isUnkept(id int) bool { return !t.isOnTrustedBox(id) }
+
 // isOnTrustedBox looks for a content in floor/, in kept/, and in floor/ again, since a file may be renamed between them.
 func (t *trial) isOnTrustedBox(id int) bool {
 	inFloor, uploads := t.disks.isInTrustedFloor(id)
@@ -103,14 +106,10 @@ func (d *disks) isInTrustedFloor(id int) (found bool, uploads map[string]bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	uploads = map[string]bool{}
-	for b, files := range d.files {
-		for path, content := range files {
-			if content == id {
-				upload, _, _ := strings.Cut(filepath.Base(path), ".")
-				uploads[upload] = true
-				found = found || !b.Ordinary
-			}
-		}
+	for at := range d.places[id] {
+		upload, _, _ := strings.Cut(filepath.Base(at.path), ".")
+		uploads[upload] = true
+		found = found || !at.box.Ordinary
 	}
 	return found, uploads
 }

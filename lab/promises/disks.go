@@ -3,10 +3,10 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -23,13 +23,21 @@ type disks struct {
 	rec     *recorder
 	library *library
 	fd      int
+	strays  string // a folder that gets a copy of each new floor file that is no upload's
 	marks   string // a watched folder of the check's own: a file made there marks a place in the queue
 
 	mu      sync.Mutex
 	watches map[int]watch
 	files   map[*box]map[string]int // contents by path
+	places  map[int]map[place]bool  // the same, by content
+	uploads map[string]int          // contents by the id in their files' names
 	waiting map[string]mark
 	serial  int
+}
+
+type place struct {
+	box  *box
+	path string
 }
 
 type watch struct {
@@ -46,13 +54,13 @@ const watched = syscall.IN_CREATE | syscall.IN_MOVED_TO | syscall.IN_MOVED_FROM 
 
 func floorOf(b *box) string { return filepath.Join(b.DataDir, "floor") }
 
-func watchDisks(boxes []*box, marks string, rec *recorder, library *library) (*disks, error) {
+func watchDisks(boxes []*box, marks, strays string, rec *recorder, library *library) (*disks, error) {
 	fd, err := syscall.InotifyInit1(syscall.IN_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	d := &disks{rec: rec, library: library, fd: fd, marks: marks,
-		watches: map[int]watch{}, files: map[*box]map[string]int{}, waiting: map[string]mark{}}
+	d := &disks{rec: rec, library: library, fd: fd, marks: marks, strays: strays,
+		watches: map[int]watch{}, files: map[*box]map[string]int{}, places: map[int]map[place]bool{}, uploads: map[string]int{}, waiting: map[string]mark{}}
 	if err := os.MkdirAll(marks, 0o755); err != nil {
 		return nil, err
 	}
@@ -87,20 +95,37 @@ func (d *disks) scan(b *box, dir, what string) {
 }
 
 // look hashes a file, and records it if it is new or has changed.
+// One that has gone before it could be read is taken to have had what the other files of its upload have.
 func (d *disks) look(b *box, path, what string) {
-	file, err := os.Open(path)
-	if err != nil {
-		return // it has gone already, so nothing can have relied on it for long
+	upload, _, _ := strings.Cut(filepath.Base(path), ".")
+	id := cmp.Or(d.files[b][path], d.uploads[upload])
+	if file, err := os.ReadFile(path); err == nil {
+		id = d.identify(file)
+		if id != wrongBytes {
+			d.uploads[upload] = id
+		} else if what == "made" && d.files[b][path] == 0 {
+			os.WriteFile(filepath.Join(d.strays, b.Name+"-"+filepath.Base(path)), file, 0o644)
+		}
 	}
-	defer file.Close()
-	hash := sha256.New()
-	io.Copy(hash, file)
-	id := d.library.ofDigest([32]byte(hash.Sum(nil)))
 	if d.files[b][path] != id {
 		d.forget(b, path, "deleted")
-		d.files[b][path] = id
+		d.set(b, path, id)
 		d.note(what, b, path)
 	}
+}
+
+// identify gives the content that a file is, and records it if that is a part which is new.
+func (d *disks) identify(file []byte) int {
+	id := d.library.ofDigest(sha256.Sum256(file))
+	if id != wrongBytes {
+		return id
+	}
+	part := d.library.addPart(file)
+	if part == nil {
+		return wrongBytes
+	}
+	d.rec.write(line{Part: part})
+	return part.Content
 }
 
 func (d *disks) note(what string, b *box, path string) {
@@ -113,11 +138,22 @@ func (d *disks) note(what string, b *box, path string) {
 func (d *disks) forget(b *box, path, what string) {
 	if _, known := d.files[b][path]; known {
 		d.note(what, b, path)
+		delete(d.places[d.files[b][path]], place{b, path})
 		delete(d.files[b], path)
 	}
 }
 
-func (d *disks) follow() {
+func (d *disks) set(b *box, path string, id int) {
+	delete(d.places[d.files[b][path]], place{b, path})
+	d.files[b][path] = id
+	if d.places[id] == nil {
+		d.places[id] = map[place]bool{}
+	}
+	d.places[id][place{b, path}] = true
+}
+
+// drain empties the kernel's queue, which a large release would overflow while files are being hashed.
+func (d *disks) drain(batches chan<- []byte) {
 	buffer := make([]byte, 1<<16)
 	for {
 		n, err := syscall.Read(d.fd, buffer)
@@ -126,8 +162,16 @@ func (d *disks) follow() {
 		} else if err != nil {
 			abort(fmt.Errorf("following the disks: %w", err))
 		}
+		batches <- slices.Clone(buffer[:n])
+	}
+}
+
+func (d *disks) follow() {
+	batches := make(chan []byte, 1<<16)
+	go d.drain(batches)
+	for batch := range batches {
 		d.mu.Lock()
-		for rest := buffer[:n]; len(rest) > 0; {
+		for rest := batch; len(rest) > 0; {
 			wd := int(int32(binary.NativeEndian.Uint32(rest)))
 			mask := binary.NativeEndian.Uint32(rest[4:])
 			end := syscall.SizeofInotifyEvent + binary.NativeEndian.Uint32(rest[12:])
@@ -164,8 +208,10 @@ func (d *disks) changed(w watch, name string, mask uint32) {
 		}
 	case gone:
 		d.forget(w.box, path, "deleted")
-	default:
+	case mask&syscall.IN_ISDIR != 0:
 		d.scan(w.box, path, "made")
+	default:
+		d.look(w.box, path, "made")
 	}
 }
 
@@ -222,12 +268,8 @@ func (d *disks) filesOf(content int) map[*box]string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	paths := map[*box]string{}
-	for b, files := range d.files {
-		for path, id := range files {
-			if id == content {
-				paths[b] = path
-			}
-		}
+	for at := range d.places[content] {
+		paths[at.box] = at.path
 	}
 	return paths
 }
@@ -277,7 +319,7 @@ func (d *disks) rot(b *box, dice dice, choose func(id int) bool) (rotted []int) 
 	for _, path := range slices.Sorted(maps.Keys(d.files[b])) {
 		if id := d.files[b][path]; id != wrongBytes && choose(id) && flipBit(path, dice) {
 			d.note("rotted", b, path)
-			d.files[b][path] = wrongBytes
+			d.set(b, path, wrongBytes)
 			rotted = append(rotted, id)
 		}
 	}

@@ -243,7 +243,9 @@ func (t *trial) loseDisks(d dice, old bool) {
 func (t *trial) rot(d dice) {
 	b := pick(d, t.net.Boxes)
 	holders := t.disks.holders()
-	rotted := t.disks.rot(b, d, func(id int) bool { return len(holders[id]) >= 3 && d.chance(0.4) })
+	rotted := t.disks.rot(b, d, func(id int) bool {
+		return len(holders[id]) >= 3 && d.chance(0.4) && !isTile(t.library.get(id).name) // tiles are too many to read back
+	})
 	t.net.fault(Fault{Kind: "rot", Box: b.Name, Note: fmt.Sprint(len(rotted), " floor copies")})
 	ledgerToo := d.chance(0.5)
 	if ledgerToo {
@@ -259,7 +261,9 @@ func (t *trial) rot(d dice) {
 	t.watchClosely([]*box{b})
 	readRotted := func() {
 		t.mu.Lock()
-		spoilt := slices.DeleteFunc(slices.Clone(t.saved), func(o *Op) bool { return !slices.Contains(rotted, o.Sent) })
+		spoilt := slices.DeleteFunc(slices.Clone(t.saved), func(o *Op) bool {
+			return !slices.ContainsFunc(t.library.filesOf(o.Sent), func(id int) bool { return slices.Contains(rotted, id) })
+		})
 		t.mu.Unlock()
 		each(spoilt, 8, func(saved *Op) { t.readBack(saved.Name, saved.Version, b, false) })
 	}

@@ -68,6 +68,7 @@ func bytesUnder(b *box, folders ...string) (total int) {
 // fillDisks leaves each box a megabyte or two of room, or each trusted one, or all but three, and publishes until well after that is gone.
 func (t *trial) fillDisks(d dice) {
 	const megabyte = 1_000_000
+	budgeted := []string{"floor", "staging", "kept", "released"}
 	tight := t.net.where(func(*box) bool { return true })
 	if d.chance(0.4) {
 		tight = t.net.where(func(b *box) bool { return !b.Ordinary })
@@ -79,7 +80,7 @@ func (t *trial) fillDisks(d dice) {
 	var limits sync.Map
 	t.restartWith(tight, "--disk-mb", func(b *box) string {
 		megabytes := bytesUnder(b, "floor", "encoded", "staging")/megabyte + 2
-		limits.Store(b, megabytes*megabyte)
+		limits.Store(b, max(megabytes*megabyte, bytesUnder(b, budgeted...))) // a box that starts over its limit may not grow
 		return fmt.Sprint(megabytes)
 	})
 	for range 4 {
@@ -92,7 +93,7 @@ func (t *trial) fillDisks(d dice) {
 	for _, b := range tight {
 		t.net.kill(b) // so that its files hold still
 		limit, _ := limits.Load(b)
-		used := bytesUnder(b, "floor", "staging", "kept", "released")
+		used := bytesUnder(b, budgeted...)
 		b.setFlag("--disk-mb", usual)
 		t.net.fault(Fault{Kind: "full", Box: b.Name, T0: began, Used: used, Limit: limit.(int)})
 	}

@@ -22,6 +22,7 @@ type history struct {
 	*Record
 	ops       map[int]*Op
 	puts      map[int]*Op      // by content
+	parts     map[int][]*Part  // by the large content that they are of, in order
 	lastPuts  map[string]*Op   // by name
 	deletions map[string][]*Op // by name; with the releases, since that of the newest makes one
 	down      map[string][]span
@@ -78,8 +79,19 @@ func (v *version) began() float64 {
 
 func isApp(name string) bool { return strings.HasPrefix(name, appBucket+"/") }
 
+// indexOf is the name that every release of this one's bucket changes, or empty if the bucket has no releases.
+func indexOf(name string) string {
+	switch {
+	case isApp(name):
+		return appIndex
+	case isTile(name):
+		return tilesIndex
+	}
+	return ""
+}
+
 func newHistory(r *Record) *history {
-	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, lastPuts: map[string]*Op{}, deletions: map[string][]*Op{},
+	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, parts: map[int][]*Part{}, lastPuts: map[string]*Op{}, deletions: map[string][]*Op{},
 		down: map[string][]span{}, hung: map[string][]span{}, full: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
 		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}, failedTries: map[uploadID]bool{}}
 	slices.SortStableFunc(r.Ops, func(a, b *Op) int { return cmp.Compare(a.T0, b.T0) })
@@ -95,6 +107,7 @@ func newHistory(r *Record) *history {
 			h.deletions[op.Name] = append(h.deletions[op.Name], op)
 		}
 	}
+	h.readParts()
 	h.readFaults()
 	h.readShowings()
 	h.readVersions()
@@ -201,6 +214,7 @@ func (h *history) catchingUp(box string, at float64) bool {
 func (h *history) readVersions() {
 	found := map[string]map[uint64]*version{}
 	releases := map[uint64]*Op{}
+	tileDeploys := map[int]*Op{} // by the contents that they brought
 	add := func(name string, number uint64, content int, deleted bool, writer *Op) {
 		if found[name] == nil {
 			found[name] = map[uint64]*version{}
@@ -209,7 +223,7 @@ func (h *history) readVersions() {
 			return
 		}
 		v := &version{number: number, content: max(0, content), deleted: deleted, acked: never, doomed: never}
-		v.writer = cmp.Or(writer, h.puts[content])
+		v.writer = cmp.Or(writer, h.puts[content], tileDeploys[content])
 		if isApp(name) {
 			v.writer = releases[number]
 		}
@@ -223,6 +237,13 @@ func (h *history) readVersions() {
 	}
 	for _, op := range h.Ops {
 		switch {
+		case op.Kind == "tiles":
+			for name, content := range op.Files {
+				tileDeploys[content] = op
+				if op.acked() {
+					add(name, op.Version, content, false, op)
+				}
+			}
 		case !op.acked() || op.Version == 0:
 		case op.Kind == "put", op.Kind == "delete", op.Kind == "release":
 			add(op.Name, op.Version, op.Sent, op.Kind != "put", op)
@@ -233,6 +254,11 @@ func (h *history) readVersions() {
 	for _, op := range h.Ops {
 		for number, content := range op.Listing {
 			add(op.Name, number, content, content == 0, nil)
+			if deploy := tileDeploys[content]; deploy != nil { // acknowledged or not, it is a release, and so has all of its files
+				for name, content := range deploy.Files {
+					add(name, number, content, false, deploy)
+				}
+			}
 		}
 	}
 	for _, op := range h.Ops {

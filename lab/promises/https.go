@@ -38,7 +38,7 @@ func (t *trial) turnOnHTTPS() error {
 	return nil
 }
 
-// writeCertificate makes one for 127.0.0.1 that is good by every wrong clock too.
+// writeCertificate makes one for 127.0.0.1 and the host names of HTTP/3, that is good by every wrong clock too.
 func writeCertificate(certFile, keyFile string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -46,6 +46,9 @@ func writeCertificate(certFile, keyFile string) error {
 	}
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: "the outside check"},
 		NotBefore: time.Unix(0, 0), NotAfter: time.Now().AddDate(2, 0, 0), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	for _, bucket := range http3Buckets {
+		template.DNSNames = append(template.DNSNames, hostOf(bucket))
+	}
 	cert, certErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	secret, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	return errors.Join(certErr, keyErr,

@@ -103,6 +103,12 @@ var rules = []rule{
 	{name: "steered", promises: "P89", says: "with no faults, a rider's own site is listed first"},
 	{name: "counted", promises: "P90", says: "top counts each read once, and names the boxes that it lacks"},
 	{name: "opens", promises: "P92", says: "a box that starts opens its ports within 10 s"},
+	{name: "parts", promises: "P181", says: "a large version's floor files are all of its bytes"},
+	{name: "large-release", promises: "P183", says: "a release of 21,000 files is one step, and all of it can be read"},
+	{name: "expected", promises: "P184", says: "a site that was said to be whole serves it all, in a cut too"},
+	{name: "filled", promises: "P185", says: "with no faults, a site fetches later versions of what is expected"},
+	{name: "http3", promises: "P187", says: "with no faults, a box takes HTTP/3 at a host name that offers it"},
+	{name: "restored", promises: "P77 P190", says: "a restore has all that was acknowledged before its backup"},
 }
 
 // What a violation may be filed under.
@@ -159,7 +165,11 @@ func judgeRecord(r *Record) *judge {
 	j.judgeHangs()
 	j.judgeStops()
 	j.judgeBoxes()
+	j.judgeLarge()
+	j.judgeExpectations()
+	j.judgeHTTP3()
 	j.judgeSequel()
+	j.judgeRestore()
 	return j
 }
 
@@ -244,7 +254,7 @@ func (j *judge) printCounts() (vacuous string) {
 			if op.hasBytes() && op.Whole || op.Status == 304 {
 				answered++
 			}
-		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "top", "syncs", "order-syncs", "voters", "adopted"}, op.Kind) {
+		} else if !slices.Contains([]string{"versions", "list", "watch", "escape", "runaway", "search", "forge", "misuse", "boxes", "top", "syncs", "order-syncs", "voters", "adopted", "expect", "backup"}, op.Kind) {
 			writes++
 			if op.acked() {
 				acked++
@@ -269,6 +279,7 @@ func (j *judge) printCounts() (vacuous string) {
 	delete(changes, "mark")
 	fmt.Printf("seed %d, %d boxes: %d reads (%d served), %d writes (%d acknowledged)\n", j.Setup.Seed, len(j.Setup.Sites), reads, answered, writes, acked)
 	fmt.Print(strings.ReplaceAll(fmt.Sprintf("faults %v\nfloor files %v\nstalls of the machine %v\n", faults, changes, stalls), "map[", "["))
+	j.printFeatures()
 	for _, note := range j.notes {
 		fmt.Println(note)
 	}
@@ -281,6 +292,35 @@ func (j *judge) printCounts() (vacuous string) {
 		return "there were no faults, or too few reads were owed a version"
 	}
 	return ""
+}
+
+// printFeatures says how much of the load was large, expected or over HTTP/3, since the same rules judge that and the rest.
+func (j *judge) printFeatures() {
+	tried := map[string]int{}
+	done := map[string]int{}
+	for _, op := range j.Ops {
+		for what, is := range map[string]bool{
+			"large puts":            op.Large != 0 && !op.InParts,
+			"large multiparts":      op.Large != 0 && op.InParts,
+			"whole large reads":     op.Kind == "get" && op.Name == filmName && op.Range == "",
+			"large ranges":          op.Kind == "get" && op.Name == filmName && op.Range != "",
+			"large ranges in a cut": op.Kind == "get" && op.Name == filmName && op.Range != "" && j.anyCut(span{op.T0, op.T0}),
+			"large deploys":         op.Kind == "tiles",
+			"reads by HTTP/3":       op.HTTP3 && op.isRead(),
+			"puts by HTTP/3":        op.HTTP3 && op.Kind == "put",
+		} {
+			if is {
+				tried[what]++
+			}
+			if is && (op.acked() || op.Status == 304) && op.Err == "" {
+				done[what]++
+			}
+		}
+	}
+	for _, what := range slices.Sorted(maps.Keys(tried)) {
+		fmt.Printf("%s: %d of %d succeeded\n", what, done[what], tried[what])
+	}
+	fmt.Printf("expected reads with no floor copy in reach: %d\n", j.checked["expected-alone"])
 }
 
 // timeline has the violations among the faults, in order of time.

@@ -46,7 +46,7 @@ func (j *judge) judgeAdopted(op *Op, earlier []*Op) {
 		j.fail("adopted", broken, op, "it can't be read, or has no upload of that name. %s", op.Flaw)
 	case slices.ContainsFunc(earlier, func(o *Op) bool { return o.Got == op.Got && o.Upload == op.Upload }):
 		j.fail("adopted", broken, op, "it is there twice")
-	case put != nil && (put.Torn || put.Garbled != "" || put.refused()):
+	case put != nil && put.Sent == op.Got && (put.Torn || put.Garbled != "" || put.refused()): // an election may leave a large one's parts
 		j.fail("adopted", broken, op, "op %d was torn, garbled or refused, with %d", put.ID, put.Status)
 	case !hasJudgedFloor(op.Name):
 	case put != nil && j.versionOf(put) != nil && len(j.copies[op.Got]) == 0:
@@ -89,16 +89,21 @@ func (j *judge) judgeTrustedHolders() {
 			if v.content == 0 || v.doomed != never || !hasJudgedFloor(name) {
 				continue
 			}
-			boxes := slices.Concat(slices.Concat(slices.Collect(maps.Values(j.holdersAt(v.content, j.end.T1)))...), trustedHolders[v.content])
-			sites := map[string]bool{}
-			for _, box := range boxes {
-				if slices.Contains(j.Setup.Trusted, box) {
-					sites[j.Setup.Sites[box]] = true
-				}
-			}
-			if !j.holds("keepers", len(sites) >= 2) {
-				j.failAt("keepers", broken, j.end.T1, "%s v%d has floor and kept copies only on %v, %.0f s after the load ended", name, v.number, boxes, j.end.T1-j.end.T0)
+			for _, file := range j.filesOfContent(v.content) {
+				j.judgeKeptTwice(name, v, slices.Concat(slices.Concat(slices.Collect(maps.Values(j.holdersAt(file, j.end.T1)))...), trustedHolders[file]))
 			}
 		}
+	}
+}
+
+func (j *judge) judgeKeptTwice(name string, v *version, boxes []string) {
+	sites := map[string]bool{}
+	for _, box := range boxes {
+		if slices.Contains(j.Setup.Trusted, box) {
+			sites[j.Setup.Sites[box]] = true
+		}
+	}
+	if !j.holds("keepers", len(sites) >= 2) {
+		j.failAt("keepers", broken, j.end.T1, "%s v%d has floor and kept copies only on %v, %.0f s after the load ended", name, v.number, boxes, j.end.T1-j.end.T0)
 	}
 }

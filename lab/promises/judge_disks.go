@@ -79,6 +79,7 @@ func (j *judge) judgeDisks() {
 	spoilt := map[[2]string]bool{}
 	leftOver := map[[2]string]bool{} // the files of failed tries
 	slowest := 0.0
+	lag := 0.0
 	versionOf := map[int]*version{}
 	label := map[int]string{}
 	for name, versions := range j.versions {
@@ -86,6 +87,10 @@ func (j *judge) judgeDisks() {
 			if v.content != 0 && versionOf[v.content] == nil {
 				versionOf[v.content] = v
 				label[v.content] = fmt.Sprint(name, " v", v.number)
+				for _, part := range j.parts[v.content] {
+					versionOf[part.Content] = v
+					label[part.Content] = fmt.Sprint(name, " v", v.number, "'s part at ", part.From)
+				}
 			}
 		}
 	}
@@ -134,6 +139,9 @@ func (j *judge) judgeDisks() {
 		switch {
 		case c.What == "mark":
 			j.judgeSaved(j.ops[c.Op], all)
+			if op := j.ops[c.Op]; op != nil {
+				lag = max(lag, c.T-op.T1)
+			}
 		case c.Content == wrongBytes:
 			spoilt[file] = c.What == "made" || c.What == "restored"
 			if c.What == "made" {
@@ -170,7 +178,8 @@ func (j *judge) judgeDisks() {
 			}
 		}
 	}
-	j.notes = append(j.notes, fmt.Sprintf("the slowest repair took %.0f s from the loss, outages included", slowest))
+	j.notes = append(j.notes, fmt.Sprintf("the slowest repair took %.0f s from the loss, outages included", slowest),
+		fmt.Sprintf("the check saw the disks up to %.1f s late", lag))
 	if j.end != nil {
 		judgeEnd()
 		j.judgeMoves(kept)
@@ -189,6 +198,7 @@ func (j *judge) judgeSettled(content int, f *floor, v *version, label string) {
 	case isKept && !j.holds("repaired", j.isFloor(holders)):
 		j.failAt("repaired", broken, at, "%s is only on %v, %.0f s after the load ended", label, holders, waited)
 	case j.puts[content] == nil: // staged files wait a day, and judgeMoves counts those that were deployed
+	case v == nil && j.puts[content].InParts && j.puts[content].Large != 0: // its client may yet complete it
 	case isKept && !j.holds("settled", len(f.files) == len(holders)): // a fourth box is for judgeMoves
 		j.failAt("settled", broken, at, "%s has %d floor files, on %v, %.0f s after the load ended", label, len(f.files), holders, waited)
 	case !isKept && !j.holds("settled", len(holders) == 0):
@@ -201,7 +211,7 @@ func (j *judge) judgeSaved(op *Op, all floors) {
 	if op == nil || !hasJudgedFloor(op.Name) {
 		return
 	}
-	for _, content := range append(slices.Collect(maps.Values(j.filesOf(op))), op.Sent) {
+	for _, content := range append(slices.Collect(maps.Values(j.filesOf(op))), j.filesOfContent(op.Sent)...) {
 		if content == 0 {
 			continue
 		}

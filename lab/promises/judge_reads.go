@@ -80,7 +80,7 @@ func (j *judge) judgeForm(op *Op) {
 	}
 	if op.Flaw != "" {
 		j.fail("explicit", broken, op, "%s", op.Flaw)
-	} else if !j.holds("explicit", op.Whole || op.T1-op.T0 < patience.Seconds()-1 || !j.awake(op.Box, took)) {
+	} else if !j.holds("explicit", op.Whole || op.T1-op.T0 < patienceFor(op.Name).Seconds()-1 || !j.awake(op.Box, took)) {
 		j.fail("explicit", j.late(took), op, "a running box neither answered nor refused")
 	} else if op.Status == 0 && j.awake(op.Box, took) {
 		j.fail("explicit", broken, op, "a running box hung up without a word")
@@ -212,11 +212,17 @@ func (j *judge) judgeExistence(op *Op) {
 	}
 }
 
-// judgeWait lets a box refuse at once only while it catches up after losing its disk, or is unfit to serve.
+// judgeWait lets a box refuse at once only while it catches up after losing its disk, or is unfit to serve,
+// or if in a fault it may have no record of the name, and the client names no least version.
 func (j *judge) judgeWait(op *Op) {
 	const early = 1 // second, for the answer to be in time
 	took := span{op.T0, op.T1}
 	if op.Waits == 0 || !j.running(op.Box, took) || j.catchingUp(op.Box, op.T0) {
+		return
+	}
+	versions := j.versions[op.Name]
+	mayLackRecord := len(versions) == 0 || versions[0].number > j.knew(op.Box, op.T0).onDisk
+	if mayLackRecord && op.Min == 0 && !j.calm(span{op.T0 - visibleIn, op.T1}) {
 		return
 	}
 	if !j.holds("held", op.Status != 503 || op.T1-op.T0 >= float64(op.Waits-early)) {
@@ -245,7 +251,7 @@ func (j *judge) judgeForward(op *Op, m *memory) {
 	if seen := m.seen[op.Name]; seen != 0 && !j.holds(rule, number >= seen) {
 		j.fail(rule, under, op, "%s had seen v%d", op.Client, seen)
 	}
-	inRelease := op.keepsCookies() && isApp(op.Name)
+	inRelease := op.keepsCookies() && indexOf(op.Name) != ""
 	if v := j.asOf(op.Name, m.release); inRelease && v != nil && !j.holds("forward-release", number >= v.number) {
 		j.fail("forward-release", broken, op, "%s had seen release %d, in which this name is v%d", op.Client, m.release, v.number)
 	}
@@ -254,7 +260,7 @@ func (j *judge) judgeForward(op *Op, m *memory) {
 	}
 	if op.Noted && inRelease {
 		m.release = max(m.release, number)
-		for _, v := range j.versions[appIndex] {
+		for _, v := range j.versions[indexOf(op.Name)] {
 			if v.began() < op.T1 && (v.writer != nil || v.number <= j.knew(op.Box, op.T1+visibleIn).ever) {
 				m.mayHaveSeen = max(m.mayHaveSeen, v.number)
 			}
@@ -280,7 +286,7 @@ func (j *judge) owed(op *Op, m *memory, during span) (d debt) {
 	least := max(op.Min, op.Held, op.Began)
 	if op.keepsCookies() {
 		least = m.seen[op.Name]
-		if v := j.asOf(op.Name, m.mayHaveSeen); isApp(op.Name) && v != nil {
+		if v := j.asOf(op.Name, m.mayHaveSeen); indexOf(op.Name) != "" && v != nil {
 			least = v.number
 			if knew < m.mayHaveSeen {
 				return debt{}

@@ -45,9 +45,16 @@ func (j *judge) judgeFailedFetch(op *Op) {
 		return // any one box's 404 ends it
 	}
 	during := span{op.T0 - visibleIn, op.T1}
+	begun := op.Min // if its first box began a later version, it may not go back from that
+	for _, v := range j.versions[op.Name] {
+		if v.began() < op.T1 && v.number <= j.knew(op.Box, op.T1).ever {
+			begun = max(begun, v.number)
+		}
+	}
 	owes := func(box string) bool {
 		read := *op
 		read.Box = box
+		read.Min = begun
 		return j.owed(&read, &memory{}, during).version != nil
 	}
 	if slices.ContainsFunc(op.Others, owes) || j.calm(during) {

@@ -10,7 +10,7 @@ import (
 )
 
 func isWrite(op *Op) bool {
-	return slices.Contains([]string{"put", "delete", "release", "deploy", "rollback"}, op.Kind)
+	return slices.Contains([]string{"put", "delete", "release", "deploy", "rollback", "tiles"}, op.Kind)
 }
 
 // judgeOrder gives the writes that were acknowledged with a number.

@@ -25,15 +25,18 @@ const (
 
 type options struct {
 	binary, skewedBinary, out    string
+	former                       string // the build to upgrade from, or empty
 	seed                         uint64
 	siteCount, boxCount, trusted int
 	trustedSites                 int
 	duration, idleAfter          time.Duration
 	rate, partRate               float64
-	https, nat                   bool
+	https, nat, large            bool
 	episodes                     []episode
 	module                       []byte // of the service, or nil
 }
+
+func (o options) usesHTTP3() bool { return o.https && o.former == "" }
 
 func main() {
 	o := options{binary: os.Getenv("TIDEWATER_BIN"), skewedBinary: os.Getenv("TIDEWATER_SKEW_BIN")}
@@ -49,7 +52,9 @@ func main() {
 	flag.DurationVar(&o.idleAfter, "idle-after", 4*time.Second, "the boxes' --idle-after")
 	flag.Float64Var(&o.rate, "rate", 600, "reads a second, roughly; a crowd doubles it")
 	flag.Float64Var(&o.partRate, "part-rate", 12, "parts of live streams published a second, beside the other writes")
-	flag.BoolVar(&o.https, "https", false, "after the opening, have clients use TLS, and most of them HTTP/2")
+	flag.BoolVar(&o.https, "https", false, "after the opening, have clients use TLS, most of them HTTP/2, and some HTTP/3")
+	flag.BoolVar(&o.large, "large", false, "add versions of over 256 MiB, and releases of 21,000 files")
+	flag.StringVar(&o.former, "from", "", "start on this build, upgrade from it and go back under load, and in the end restore its backup")
 	flag.BoolVar(&o.nat, "nat", false, "have half of the sites take no connection from outside; their boxes are all ordinary")
 	skipped := flag.String("skip", "", "episodes not to play, such as opening,"+sequelName)
 	faults := flag.String("faults", strings.Join(known, ","), "the episodes to play")
@@ -77,6 +82,9 @@ func main() {
 		}
 		if o.nat && o.trustedSites != 0 {
 			abort(errors.New("-nat chooses the trusted sites itself"))
+		}
+		if o.large && o.former != "" {
+			abort(errors.New("-large needs a network whose upgrade is over"))
 		}
 		if err := record(o); err != nil {
 			abort(err)

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -29,8 +30,9 @@ type box struct {
 	S3URL                string `json:"s3_url"`
 	AdminURL             string `json:"admin_url"`
 
-	up      atomic.Bool // for clients to choose by
-	retired atomic.Bool // for good
+	up      atomic.Bool  // for clients to choose by
+	retired atomic.Bool  // for good
+	spells  atomic.Int64 // how often it has been started or resumed
 	mu      sync.Mutex
 	process *os.Process // nil while it is killed
 	paused  bool
@@ -38,7 +40,7 @@ type box struct {
 	prefix  []string // likewise
 }
 
-// A network is `tidewater dev`, driven only by what CONTRACT.md promises, but for slow links.
+// A network is `tidewater dev`, driven only by what the documents promise, but for slow links.
 type network struct {
 	Token   string
 	Control string // dev's own address
@@ -59,7 +61,7 @@ type network struct {
 
 func startNetwork(o options, dir string, rec *recorder) (*network, error) {
 	n := &network{options: o, rec: rec, dir: dir, exited: make(chan struct{})}
-	n.dev = exec.Command(o.binary, "dev", "--empty", "--dir", dir, "--disk-mb", "2000", "--idle-after", o.idleAfter.String(),
+	n.dev = exec.Command(cmp.Or(o.former, o.binary), "dev", "--empty", "--dir", dir, "--disk-mb", "2000", "--idle-after", o.idleAfter.String(),
 		"--sites", fmt.Sprint(o.siteCount), "--boxes", fmt.Sprint(o.boxCount), "--trusted", fmt.Sprint(o.trusted))
 	if o.nat {
 		n.dev.Args = append(n.dev.Args, "--trusted-sites", fmt.Sprint((o.siteCount+1)/2))
@@ -215,6 +217,7 @@ func (n *network) revive(b *box) {
 		b.process.Signal(syscall.SIGCONT)
 		b.paused = false
 		b.up.Store(true)
+		b.spells.Add(1)
 		n.fault(Fault{Kind: "up", Box: b.Name, Note: "resumed"})
 		return
 	}
@@ -241,6 +244,7 @@ func (n *network) revive(b *box) {
 	b.process = cmd.Process
 	b.up.Store(true) // so that it is asked from its first moment
 	until(30*time.Second, func() bool { return !b.alive() || n.ask(b, "GET", "/healthz", nil, nil) == 200 })
+	b.spells.Add(1)
 	n.fault(Fault{Kind: "up", Box: b.Name, T0: began, Skew: b.skew})
 }
 
@@ -251,7 +255,7 @@ func (n *network) cut(sites ...string) {
 		args = []string{"dev", "cut", "--dir", n.dir, strings.Join(sites, "+")}
 	}
 	began := n.rec.now()
-	if out, err := exec.Command(n.binary, args...).CombinedOutput(); err != nil {
+	if out, err := exec.Command(n.dev.Path, args...).CombinedOutput(); err != nil {
 		abort(fmt.Errorf("%v: %w: %s", args, err, out))
 	}
 	n.fault(Fault{Kind: "cut", Sites: sites, T0: began})

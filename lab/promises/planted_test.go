@@ -333,7 +333,7 @@ func TestABlamelessRecordIsNotBlamed(t *testing.T) {
 
 func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	covered := map[string]bool{}
-	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants, venuePlants, faultPlants) {
+	for _, plant := range slices.Concat(plants, featurePlants, toolPlants, uploadPlants, sitePlants, openingPlants, signedPlants, custodyPlants, livePlants, venuePlants, faultPlants, largePlants) {
 		p := blameless()
 		plant.spoil(p)
 		found := judgeRecord(&p.Record).violations
@@ -349,13 +349,14 @@ func TestEachPlantedViolationIsFoundAndEachRuleHasOne(t *testing.T) {
 	}
 }
 
-func TestTheCheckImportsOnlyTheStandardLibrary(t *testing.T) {
+// The standard library has no HTTP/3 client.
+func TestTheCheckImportsOnlyTheStandardLibraryAndAnHTTP3Client(t *testing.T) {
 	check, err := build.ImportDir(".", 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, path := range check.Imports {
-		if host, _, _ := strings.Cut(path, "/"); strings.Contains(host, ".") {
+		if host, _, _ := strings.Cut(path, "/"); strings.Contains(host, ".") && path != "github.com/quic-go/quic-go" && path != "github.com/quic-go/quic-go/http3" {
 			t.Errorf("it imports %s", path)
 		}
 	}

@@ -136,7 +136,9 @@ var toolPlants = []plant{
 	planted("joined", cantJoin, "one with no If-Match is spliced", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{20, 20, 2}, Got: wrongBytes})),
 	planted("joined", broken, "or is wrong, though all of one version", asks("join", "main/x", Op{Status: 200, S3: true, Bare: true, Parts: []uint64{2, 2, 2}, Got: wrongBytes})),
 	planted("position", broken, "a stale listing lacks what its position covers", asks("list", "main/x", Op{Status: 200, Stale: true, Position: 11, Listing: map[uint64]int{1: 1}})),
-	planted("held", broken, "a cut refuses a patient read at once", answers(150, "main/y", Op{Status: 503, Waits: 12})),
+	planted("held", broken, "a cut refuses a patient read at once", answers(150, "main/y", Op{Status: 503, Waits: 12, Min: 21})),
+	planted("held", broken, "or one of a name that the box knows", answers(150, "main/x", Op{Status: 503, Waits: 12, Exact: 20})),
+	planted("held", broken, "or of any name, with no fault", answers(50, "main/y", Op{Status: 503, Waits: 12})),
 	planted("exact", broken, "a date hides a later version", answers(50, "main/x", Op{Status: 304, S3: true, ByDate: true, Version: 2, Held: 1})),
 	planted("refused", broken, "a put with a wrong checksum is published", func(p *planter) {
 		p.write(300, Op{Kind: "put", Name: "main/x", Version: 30, Sent: 30, S3: true, Garbled: "Content-Md5"}, usual...)

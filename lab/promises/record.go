@@ -19,6 +19,7 @@ type Record struct {
 	Faults []*Fault
 	Copies []*Copy // in the order in which the kernel saw them, on all the disks
 	Kept   []*Copy // the intact files under kept/, in the end
+	Parts  []*Part
 	Stalls []*Stall
 	Sequel *Record // what came after the end, if versions were then given up
 }
@@ -40,6 +41,7 @@ type Op struct {
 	// call, escape and runaway (of a service); fetch, watch and list (by a command); join (of ranges); forge and search (by a thief);
 	// misuse (of a token or a host name); rules (a release with some) and visit (to its site); boxes (that are ready);
 	// top (how much a count of reads grew); voters (as a box names them); adopted (what lost+found has in the end);
+	// tiles (a deploy of a large release); expect (a wait for a site to be whole); backup and restore (each a command);
 	// or, in the opening, syncs and order-syncs (what a put or an order had synced), ride (in a flood) and summon (a call that is only demand).
 	Kind   string
 	Box    string  //
@@ -66,6 +68,10 @@ type Op struct {
 	Revoker  int            `json:",omitempty"` // the op that revoked the link's token
 	Sent     int            `json:",omitempty"` // the content of a put
 	Bytes    int            `json:",omitempty"` // its size, if a quota counts it
+	Large    int            `json:",omitempty"` // its size, if it is kept in parts
+	Chunked  bool           `json:",omitempty"` // it was sent with no length
+	AtHost   bool           `json:",omitempty"` // at its bucket's host name, by HTTP/3 if the box takes that
+	Site     string         `json:",omitempty"` // that is expected to have a prefix
 	Torn     bool           `json:",omitempty"` // the client hung up before the end of the body
 	Hurried  bool           `json:",omitempty"` // or after it, without waiting for the answer
 	Garbled  string         `json:",omitempty"` // the header of an S3 put that is wrong
@@ -93,6 +99,7 @@ type Op struct {
 	Fallback bool             `json:",omitempty"` // the bytes are those of the site's fallback
 	Status   int              // 0 if nothing did
 	HTTP2    bool             `json:",omitempty"`
+	HTTP3    bool             `json:",omitempty"`
 	Err      string           `json:",omitempty"`
 	Detail   string           `json:",omitempty"` // a refusal's
 	Flaw     string           `json:",omitempty"` // what is malformed about the answer
@@ -171,6 +178,9 @@ type Copy struct {
 	Op      int    `json:",omitempty"`
 }
 
+// A Part is a content that is a stretch of a large one, and was found as a floor file.
+type Part struct{ Content, Of, From, To int }
+
 // A Stall is a time in which the machine could not run the check, had no idle core, or was slow to sync.
 type Stall struct {
 	Kind   string
@@ -184,6 +194,7 @@ type line struct {
 	Fault *Fault `json:",omitempty"`
 	Copy  *Copy  `json:",omitempty"`
 	Kept  *Copy  `json:",omitempty"`
+	Part  *Part  `json:",omitempty"`
 	Stall *Stall `json:",omitempty"`
 	// All the lines after this one are the sequel's.
 	Sequel bool `json:",omitempty"`
@@ -205,6 +216,8 @@ func (r *Record) add(l line) {
 		r.Copies = append(r.Copies, l.Copy)
 	case l.Kept != nil:
 		r.Kept = append(r.Kept, l.Kept)
+	case l.Part != nil:
+		r.Parts = append(r.Parts, l.Part)
 	case l.Stall != nil:
 		r.Stalls = append(r.Stalls, l.Stall)
 	}

@@ -47,7 +47,7 @@ func (t *trial) begin(op *Op, b *box) {
 
 // send makes the request that op describes, and fills in the answer. It does not record it, and gives the answer's body.
 func (t *trial) send(op *Op, b *box, x extras) []byte {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patienceFor(op.Name))
 	defer cancel()
 	var own net.Conn
 	if op.Kind == "put" {
@@ -58,9 +58,12 @@ func (t *trial) send(op *Op, b *box, x extras) []byte {
 	}
 	request := t.request(ctx, op, b, x)
 	t.begin(op, b)
-	transport := writers
+	var transport http.RoundTripper = writers
 	if op.wantsBytes() {
 		transport = []*http.Transport{readers, readers, readers, oldReaders}[op.ID%4]
+	}
+	if op.AtHost {
+		transport = t.quic.transportTo(b, request.Host, transport)
 	}
 	defer func() { op.T1 = max(op.T1, op.T0) }()
 	response, err := transport.RoundTrip(request)
@@ -72,7 +75,7 @@ func (t *trial) send(op *Op, b *box, x extras) []byte {
 	}
 	defer response.Body.Close()
 	op.THead = t.rec.now()
-	body := bytes.NewBuffer(make([]byte, 0, max(0, min(response.ContentLength, 64<<20))+bytes.MinRead))
+	body := bytes.NewBuffer(make([]byte, 0, max(0, min(response.ContentLength, 2*largestPlain))+bytes.MinRead))
 	_, err = body.ReadFrom(response.Body)
 	op.T1 = t.rec.now()
 	if err != nil {
@@ -114,6 +117,9 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	if op.Sent != 0 {
 		body = bytes.NewReader(t.library.get(op.Sent).data)
 	}
+	if op.Chunked {
+		body = io.MultiReader(body) // which hides its length
+	}
 	request, _ := http.NewRequestWithContext(ctx, method, base+urlOf(op).Path, body)
 	request.URL.RawQuery = strings.Join(query, "&")
 	set := func(name, value string) {
@@ -130,6 +136,9 @@ func (t *trial) request(ctx context.Context, op *Op, b *box, x extras) *http.Req
 	set("If-Modified-Since", x.date)
 	if op.Waits != 0 {
 		set("Prefer", fmt.Sprint("wait=", op.Waits))
+	}
+	if op.AtHost {
+		request.Host = hostOf(op.Name)
 	}
 	if op.Kind == "browse" {
 		request.Host = shopHost
@@ -162,6 +171,7 @@ func (t *trial) examine(op *Op, response *http.Response, body []byte) {
 	header := response.Header
 	op.Status = response.StatusCode
 	op.HTTP2 = response.ProtoMajor == 2
+	op.HTTP3 = response.ProtoMajor == 3
 	op.Whole = op.Err == ""
 	op.Version, _ = strconv.ParseUint(header.Get("Tidewater-Version"), 10, 64)
 	if op.S3 && op.Version == 0 && op.Kind != "release" && op.Status < 400 {
@@ -277,7 +287,7 @@ func (t *trial) do(op *Op, b *box, x extras) *Op {
 func (t *trial) keep(op *Op) *Op {
 	if op.Kind == "put" && op.acked() {
 		t.disks.mark(op.ID)
-		if hasJudgedFloor(op.Name) && !isLive(op.Name) && !t.isOnTrustedBox(op.Sent) {
+		if hasJudgedFloor(op.Name) && !isLive(op.Name) && slices.ContainsFunc(t.library.filesOf(op.Sent), t.isUnkept) {
 			op.UnkeptAt = t.rec.now()
 		}
 		t.library.get(op.Sent).kept.Store(true)
@@ -340,8 +350,8 @@ func (t *trial) command(op *Op, b *box, args ...string) *Op {
 func (t *trial) commandWithin(limit time.Duration, op *Op, b *box, args ...string) *Op {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, t.binary, append(args, "--json")...)
-	cmd.Env = append(os.Environ(), "TIDEWATER_URL="+b.URL, "TIDEWATER_ADMIN_URL="+b.AdminURL, "TIDEWATER_TOKEN="+t.net.Token)
+	cmd := exec.CommandContext(ctx, t.program(), append(args, "--json")...)
+	cmd.Env = t.environmentFor(b)
 	var complaint strings.Builder
 	cmd.Stderr = &complaint
 	t.begin(op, b)
@@ -350,6 +360,11 @@ func (t *trial) commandWithin(limit time.Duration, op *Op, b *box, args ...strin
 		op.Err = fmt.Sprint(err, " ", complaint.String())
 	}
 	return t.keepRelease(op, out)
+}
+
+// environmentFor has a command talk to one box.
+func (t *trial) environmentFor(b *box) []string {
+	return append(os.Environ(), "TIDEWATER_URL="+b.URL, "TIDEWATER_ADMIN_URL="+b.AdminURL, "TIDEWATER_TOKEN="+t.net.Token)
 }
 
 // rollBackOddly asks for a rollback with a key that is not UTF-8, as a Latin-1 client would send it.

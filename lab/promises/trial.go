@@ -32,6 +32,9 @@ type trial struct {
 	goodLink     string
 	readersKey   s3Key
 	firstApp     map[string]int
+	firstFilm    *Op
+	tiles        map[string]int // the contents of the large release's folder
+	quic         quicConnections
 
 	// Only the goroutine that plays the faults uses these.
 	leader       *box
@@ -40,7 +43,7 @@ type trial struct {
 
 	ops, serial, streams atomic.Int64
 	focus                atomic.Pointer[[]*box]
-	over                 atomic.Bool
+	over, isUpgraded     atomic.Bool
 	clients              sync.WaitGroup
 
 	mu         sync.Mutex
@@ -67,7 +70,7 @@ func (t *trial) run() (err error) {
 		setup.Sites[b.Name] = b.Site
 	}
 	t.rec.write(line{Setup: &setup})
-	t.disks, err = watchDisks(t.net.Boxes, filepath.Join(t.scratch, "marks"), t.rec, t.library)
+	t.disks, err = watchDisks(t.net.Boxes, filepath.Join(t.scratch, "marks"), filepath.Join(t.out, "logs"), t.rec, t.library)
 	if err != nil {
 		return err
 	}
@@ -98,9 +101,15 @@ func (t *trial) run() (err error) {
 			return err
 		}
 	}
+	if err := t.stockFeatures(); err != nil {
+		return err
+	}
 	t.startClients()
 	t.startChannels()
 	time.Sleep(12 * time.Second)
+	if t.former != "" {
+		t.upgrade(t.dice())
+	}
 	t.playEpisodes(dice{rand.New(rand.NewPCG(t.seed, 0))})
 	time.Sleep(12 * time.Second)
 	t.printMechanisms()
@@ -109,7 +118,9 @@ func (t *trial) run() (err error) {
 	fmt.Printf("%6.1f s  reading everything back\n", t.rec.now())
 	t.forgetRetired()
 	t.finish()
-	if sequel, ok := t.chosen(sequelName); ok {
+	if t.former != "" {
+		t.restore(t.dice())
+	} else if sequel, ok := t.chosen(sequelName); ok {
 		sequel.play(t, t.dice())
 	}
 	t.keepLogs(everyBox)
@@ -161,6 +172,21 @@ func (t *trial) stock() error {
 		return errors.New("a calm network refused to publish")
 	}
 	return nil
+}
+
+// stockFeatures sets up what a former build lacks, and what would disturb the opening.
+func (t *trial) stockFeatures() (err error) {
+	if t.former == "" {
+		err = t.stockExpected()
+	}
+	if err == nil && t.usesHTTP3() {
+		err = t.offerHTTP3()
+	}
+	if err == nil && t.large {
+		err = t.stockLarge(t.dice())
+	}
+	time.Sleep(visibleIn * time.Second) // for every box to hear of the settings
+	return err
 }
 
 // retireTrusted leaves most sites with only ordinary boxes, which `dev` can't do by itself. The floor is audited meanwhile.
@@ -221,7 +247,9 @@ func (t *trial) finish() {
 	quiet := t.rec.now()
 	time.Sleep(11 * time.Second) // so that every write is due
 	d := t.dice()
-	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), func(name string) bool { return isPassing(name) || isLive(name) })
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), func(name string) bool {
+		return isPassing(name) || isLive(name) || isTile(name) && name != tilesIndex
+	})
 	for _, b := range sample(d, t.trustedBoxes, 3) {
 		each(names, 8, func(name string) { t.listVersions(name, b) })
 	}
@@ -233,6 +261,9 @@ func (t *trial) finish() {
 			t.readBack(name, 0, b, true)
 		}
 	})
+	if t.large {
+		t.readTilesBack(d)
+	}
 	until(time.Duration((quiet+settleWithin-t.rec.now())*float64(time.Second)), func() bool { return t.isSettled() && t.isAtRest() })
 	expired := slices.DeleteFunc(slices.Sorted(maps.Keys(t.library.byName)), func(name string) bool { return !isLive(name) })
 	each(sample(d, expired, 500), 8, func(name string) { t.readBack(name, 0, pick(t.dice(), t.net.Boxes), true) })
@@ -261,8 +292,10 @@ func (t *trial) isSettled() bool {
 		if !hasJudgedFloor(c.name) {
 			continue
 		}
-		isWanted := c.listed.Load() || adopted[id]
-		if len(holders) < 3 && isWanted || !isApp(c.name) && !isWanted || c.listed.Load() && !isKeptTwice(slices.Concat(holders, kept[id])) {
+		isVersion := c.listed.Load() || isTile(c.name) && c.kept.Load()
+		isWanted := isVersion || adopted[id]
+		mayWait := indexOf(c.name) != "" || c.inParts.Load()
+		if len(holders) < 3 && isWanted || !mayWait && !isWanted || isVersion && !isKeptTwice(slices.Concat(holders, kept[id])) {
 			return false
 		}
 	}

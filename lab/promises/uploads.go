@@ -117,7 +117,15 @@ func (h *history) dropFailedTries(content int, numbered map[uploadID]bool) {
 
 // holdersInReach are the boxes that had an intact floor copy, and were in this one's reach, for all of that time.
 // If deploys have made several versions of the content, any of them may be the one in question, so each must have had such a box.
+// So must each part of a large content.
 func (h *history) holdersInReach(box string, content int, during span) (holders []string) {
+	for _, part := range h.parts[content] {
+		its := h.holdersInReach(box, part.Content, during)
+		if len(its) == 0 {
+			return nil
+		}
+		holders = append(holders, its[0])
+	}
 	var uploads []uploadID
 	for _, c := range h.copies[content] {
 		if c.from > during.to || slices.Contains(uploads, c.upload) {
@@ -143,12 +151,14 @@ func (h *history) holdersOf(upload uploadID, box string, during span) (holders [
 	return holders
 }
 
-// holdersAt gives the boxes that had an intact copy at that moment, for each of a content's uploads.
+// holdersAt gives the boxes that had an intact copy at that moment, for each upload of a content, or of its parts.
 func (h *history) holdersAt(content int, at float64) map[uploadID][]string {
 	holders := map[uploadID][]string{}
-	for _, c := range h.copies[content] {
-		if c.overlaps(span{at, at}) {
-			holders[c.upload] = append(holders[c.upload], c.box)
+	for _, file := range h.filesOfContent(content) {
+		for _, c := range h.copies[file] {
+			if c.overlaps(span{at, at}) {
+				holders[c.upload] = append(holders[c.upload], c.box)
+			}
 		}
 	}
 	return holders
