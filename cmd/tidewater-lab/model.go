@@ -29,6 +29,8 @@ func newModelCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
+	// It is off since up to 145 boxes are all connected. Turn it on for a part of a larger network: see journal/relayed-guesses.md.
+	flags.BoolVar(&o.Relayed, "relayed", false, "price guesses as if far requests went through relays")
 	// Each of these takes one part of placement out of the model, and gains only the knowledge of what that part is worth. They are
 	// off since a box has every part. Turn one on before you change or remove its part. The figures are from journal/second-day.md,
 	// with the switch and without, but for the trains', which are from journal/trains-and-tiles.md, and the steps', from journal/steps.md.
@@ -46,7 +48,7 @@ func newModelCommand() *cobra.Command {
 	// Patchwork's p99 was 7.0 ms, against 4.0.
 	flags.BoolVar(&o.NoSuccession, "no-succession", false, "let a new version inherit no demand")
 	// Patchwork's p99 was 8.0 ms, against 4.0.
-	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "take no hint from a new name's folder")
+	flags.BoolVar(&o.NoSiblings, "no-siblings", false, "don't guess at a name as it is published")
 	// A cold network's p99 was 28.5 ms, against 20.3.
 	flags.BoolVar(&o.NoFill, "no-fill", false, "prefetch only on a hint or a new version")
 	// Patchwork's p99 was 5.1 ms, against 4.0.

@@ -58,7 +58,7 @@ func (e *Engine) apply(c change) {
 		}
 	}
 	if !c.erased && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 {
-		if f := e.facts(c.rec, 0); f.Lead && e.table.ExpectSibling(f, now) {
+		if f := e.facts(c.rec, 0); f.Lead && e.table.EnterNewName(f, now) {
 			consider(f.Piece)
 		}
 	}

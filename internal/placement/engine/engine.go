@@ -198,18 +198,23 @@ func (e *Engine) reads() int64 {
 func (e *Engine) facts(rec object.Record, piece int) placement.Facts {
 	members := e.Catalog.Roster()
 	floor := farthest
+	isRelayed := false
 	inSite := e.Cache.OnFloor(rec)
 	for _, box := range e.Locator.Holders(rec) {
-		if e.Net.Link(box).Slow {
+		link := e.Net.Link(box)
+		if link.Slow {
 			continue // reads go round it
 		}
 		m, _ := members.Lookup(box)
-		if rtt, ok := e.Net.RTT(m.Site); ok {
-			floor = min(floor, rtt)
+		if rtt, ok := e.Net.RTT(m.Site); ok && rtt < floor {
+			floor = rtt
+			isRelayed = link.Shared
 		}
 		inSite = inSite || m.Site == e.self.Site
 	}
-	return placement.FactsOf(rec, piece, floor, inSite, !inSite && e.Scent.IsLead(rec.Name, piece))
+	f := placement.FactsOf(rec, piece, floor, inSite, !inSite && e.Scent.IsLead(rec.Name, piece))
+	f.Relayed = isRelayed
+	return f
 }
 
 // Read counts a read of a piece. It implements fetch.Placement.

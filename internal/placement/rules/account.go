@@ -93,6 +93,6 @@ func (t *Table) agreed() Account {
 // settle works out the price, and what waits cost, again.
 func (t *Table) settle() {
 	all := t.agreed()
-	t.price = t.leastPrice() * all.markup()
+	t.price = t.leastPrice() * t.hops() * all.markup(t.hops())
 	t.tail = all.tail()
 }

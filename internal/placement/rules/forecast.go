@@ -52,7 +52,7 @@ func oneIf(b bool) int {
 const (
 	// traitHistory is what kind of piece it is, how often it has been read, and how lately.
 	traitHistory = iota
-	// traitOverdue is how many reads it has gone without, at the rate that it had.
+	// traitOverdue is how many reads it has gone without, at the rate that it had. For a new name with no read yet, it is its age.
 	traitOverdue
 	// traitSize and traitNews, the count of other sites' reports, say most of a piece that has hardly been read here. A large catalogue is mostly those.
 	traitSize
@@ -98,6 +98,9 @@ func (t *Table) describeAt(e *entry, at tick, cells *[traits]int) (rate float64)
 	cells[traitOverdue] = 0
 	if e.reads >= 2 && quiet < life {
 		cells[traitOverdue] = 1 + log2(e.reads*float32(quiet)/float32(life-quiet), 10)
+	}
+	if e.isNewName && e.reads == 0 {
+		cells[traitOverdue] = (1 + log4(quiet)) << 5
 	}
 	cells[traitOverdue] |= oneIf(e.superseded) << 4
 	if e.news > 0 {

@@ -16,7 +16,6 @@ const (
 	LaterRange      // the same, and the one before that
 	NextTile        // a reader has taken a short range before it, which says much less
 	Arriving        // a reader in a neighbouring site has taken the range before it
-	NewSibling      // it has just been published in a folder, as live segments are
 	NextName        // a reader in this site has taken a name that is a usual step away
 	OnOrder         // a standing order has brought it
 	hintKinds
@@ -28,11 +27,7 @@ func (h Hint) sameReader() bool { return h == NextRange || h == LaterRange || h 
 const (
 	// hintFolders is how many folders are told apart.
 	hintFolders = 256
-	// A folder's new names are expected until maxUnreadSiblings have come with no read there. So a new
-	// folder, such as a story's, is tried. siblingFolders are remembered.
-	maxUnreadSiblings = 16
-	siblingFolders    = 2048
-	// A folder's record covers its last few hints, so that it follows the viewers of a live stream as they come and go.
+	// A folder's record covers its last few hints, so that it follows its readers as they come and go.
 	// A kind's covers a few hundred, and stands in for a folder's until that has some of its own.
 	folderKeeps = 1 - 1.0/8
 	kindKeeps   = 1 - 1.0/256
@@ -59,17 +54,13 @@ func (r *record) give(keep float32) {
 	r.Followed = r.Followed * keep
 }
 
-// siblings counts the names that are new in a folder since it was last read.
-type siblings struct{ Folder, Unread uint16 }
-
 type hints struct {
 	Kinds   [hintKinds]record
 	Folders [hintKinds][hintFolders]record
 	// Grades has what became of site-mates' guesses.
 	Grades [hintKinds][grades]record
 	// Delay is how many ticks a read usually comes after its hint.
-	Delay    [hintKinds]float64
-	Siblings [siblingFolders]siblings
+	Delay [hintKinds]float64
 }
 
 // Expect takes a hint that a read will begin with these chunks.
@@ -82,20 +73,6 @@ func (t *Table) Expect(f Facts, hint Hint, chunks object.ChunkSet, now time.Dura
 	e.active = now
 	t.hints.Kinds[hint].give(kindKeeps)
 	t.hints.Folders[hint][e.kin[inFolder]%hintFolders].give(folderKeeps)
-}
-
-// ExpectSibling takes the hint of a new name, and reports true, unless its folder has no readers here.
-func (t *Table) ExpectSibling(f Facts, now time.Duration) bool {
-	s := &t.hints.Siblings[f.Kin[inFolder]%siblingFolders]
-	if s.Folder != f.Kin[inFolder] {
-		*s = siblings{Folder: f.Kin[inFolder]}
-	}
-	if s.Unread == maxUnreadSiblings {
-		return false
-	}
-	s.Unread++
-	t.Expect(f, NewSibling, 0, now)
-	return true
 }
 
 // began notes that a read has begun with an entry's piece, and reports whether a hint had said that it would.

@@ -62,9 +62,6 @@ func (t *Table) appraise(e *entry) (Worth, appraisal) {
 	}
 	ahead := t.outlook(e)
 	hinted, hintRate := t.hints.outlook(t, e)
-	if e.hint == NewSibling && hintRate > 0 && e.news == 0 {
-		ahead = outlook{} // what became of its last few siblings is fresher evidence
-	}
 	a.reads = ahead.reads
 	a.chance = 1 - (1-hinted)*math.Exp(-ahead.reads*start)
 	a.soon = 1 - (1-hinted)*math.Exp(-ahead.soon*start)

@@ -30,14 +30,28 @@ const (
 	dearestListing = 0.02 / (object.BlockBytes + chunkOverheadBytes)
 	// chunkOverheadBytes stands for the messages and the index block that even the smallest chunk takes.
 	chunkOverheadBytes = 2 * object.BlockBytes
+	// A relay at each end of a route makes two more of every message and every byte, so waste there counts threefold.
+	relaysPerRoute = 2
+	// routeWeight averages the share of routes that are relayed over the last few dozen.
+	routeWeight = 1.0 / 32
 )
 
+// noteRoute counts the way by which a piece would come into the site.
+func (t *Table) noteRoute(f Facts) {
+	if f.Lead {
+		t.relayedShare += (float64(oneIf(f.Relayed)) - t.relayedShare) * routeWeight
+	}
+}
+
+// hops is how many times a byte from another site is sent, on average, before it is here.
+func (t *Table) hops() float64 { return 1 + relaysPerRoute*t.relayedShare }
+
 // markup is how many times its least the price is: e at the allowance, and 55 at twice that.
-func (a *Account) markup() float64 {
+func (a *Account) markup(hops float64) float64 {
 	cold := min(1, float64(a.Longer[0]/(a.Reads+1))) / coldShare
 	loan := openingBytes * max(1, float64(a.Boxes)) / (1 + cold*cold*cold*cold)
 	allowance := wasteShare*float64(a.Needed) + loan
-	spent := min(float64(a.Wasted)/allowance, maxOverspending)
+	spent := min(hops*float64(a.Wasted)/allowance, maxOverspending)
 	return math.Exp(spent * spent)
 }
 

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -105,15 +106,72 @@ func TestAFoldersNewNamesAreExpectedOnlyWhileItIsNewOrHasReaders(t *testing.T) {
 	l := newLead(math.MaxInt)
 	expected := func(first int) (n int) {
 		for v := first; v < first+100; v++ {
-			n += oneIf(l.ExpectSibling(factsOf(piece(v, 0)), l.now))
+			n += oneIf(l.EnterNewName(factsOf(piece(v, 0)), l.now))
 		}
 		return n
 	}
-	if first, later := expected(100_001), expected(100_101); first != maxUnreadSiblings || later != 0 {
+	if first, later := expected(100_001), expected(100_101); first != maxUnreadNames || later != 0 {
 		t.Errorf("with no readers, %d of a folder's first 100 names were expected, and %d of the next", first, later)
 	}
 	l.read(piece(100_000, 0), true)
-	if n := expected(100_201); n != maxUnreadSiblings {
+	if n := expected(100_201); n != maxUnreadNames {
 		t.Errorf("after a read there, %d were expected", n)
+	}
+}
+
+// relaying has the box come to lead many pieces, whose floors are all reached one way.
+func (l *lead) relaying(isRelayed bool) {
+	for range 500 {
+		f := factsOf(piece(1_000_000+len(l.entries), 0))
+		f.Relayed = isRelayed
+		l.List(f, l.now)
+	}
+	l.settle()
+}
+
+func TestWasteCountsThreefoldWhileFarRequestsAreRelayed(t *testing.T) {
+	priceAfter := func(wasted float32, routes ...bool) float64 {
+		l := newLead(math.MaxInt)
+		l.account.Needed = 1000e6
+		l.account.Wasted = wasted
+		for _, isRelayed := range routes {
+			l.relaying(isRelayed)
+		}
+		return l.price
+	}
+	direct := priceAfter(300e6, false)
+	if relayed := priceAfter(100e6, true); math.Abs(relayed/direct-3) > 0.01 {
+		t.Errorf("with a third of the waste, the price through relays is %g times the direct one", relayed/direct)
+	}
+	if again := priceAfter(300e6, true, false); math.Abs(again/direct-1) > 0.01 {
+		t.Errorf("with the relays gone, the price is still %g times what it was", again/direct)
+	}
+}
+
+func TestNewNamesThatAreSeldomReadAreNotGuessedAtForTheSakeOfThoseThatAre(t *testing.T) {
+	l := newLead(math.MaxInt)
+	random := rand.New(rand.NewPCG(1, 2))
+	var live, others int
+	publish := func(version int, guesses *int) {
+		if !l.EnterNewName(factsOf(piece(version, 0)), l.now) {
+			return
+		}
+		if _, ok := l.Prefetch(piece(version, 0)); ok {
+			*guesses++
+			l.offer(piece(version, 0))
+		}
+	}
+	for i := range 600 {
+		if i == 500 {
+			live = 0
+			others = 0
+		}
+		publish(100_000+i, &live)
+		publish((2+i)*100_000, &others) // in a folder of its own
+		l.read(piece(100_000+i, 0), true)
+		l.browse(random, 1, 30)
+	}
+	if live < 95 || others > 5 {
+		t.Errorf("of 100 live segments %d were prefetched, and of 100 names that nobody reads, %d", live, others)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // savedFormat changes whenever what is saved does. A box that finds another simply learns again.
-const savedFormat = 9
+const savedFormat = 10
 
 // Saved is what a table has learned, in a form that outlasts a restart.
 type Saved struct {
@@ -25,6 +25,8 @@ type savedHead struct {
 	Account         Account
 	Forecast        forecast
 	Hints           hints
+	Arrivals        arrivals
+	RelayedShare    float64
 }
 
 type savedEntry struct {
@@ -46,14 +48,16 @@ type savedEntry struct {
 // Save copies the table.
 func (t *Table) Save(now time.Duration) *Saved {
 	s := &Saved{savedHead{
-		Format:   savedFormat,
-		Entries:  uint32(len(t.entries)),
-		Clock:    t.clock,
-		Counted:  t.counted,
-		Rent:     t.rent,
-		Account:  t.account,
-		Forecast: t.forecast,
-		Hints:    t.hints,
+		Format:       savedFormat,
+		Entries:      uint32(len(t.entries)),
+		Clock:        t.clock,
+		Counted:      t.counted,
+		Rent:         t.rent,
+		Account:      t.account,
+		Forecast:     t.forecast,
+		Hints:        t.hints,
+		Arrivals:     t.arrivals,
+		RelayedShare: t.relayedShare,
 	}, make([]savedEntry, len(t.entries))}
 	for i, e := range t.entries {
 		s.entries[i] = savedEntry{
@@ -111,6 +115,8 @@ func (t *Table) Restore(in []byte, now time.Duration) bool {
 	t.account = head.Account
 	t.forecast = head.Forecast
 	t.hints = head.Hints
+	t.arrivals = head.Arrivals
+	t.relayedShare = head.RelayedShare
 	for i, s := range entries {
 		e := entry{version: s.Version, active: now - s.Idle, reads: s.Reads, starts: s.Starts, news: s.News, born: s.Born, read: s.Read, told: s.Told,
 			published: s.Published, lasted: s.Lasted, bytes: s.Bytes, index: s.Index, kin: s.Kin, leadKey: s.LeadKey, floorMs: s.FloorMs,

@@ -34,6 +34,8 @@ type Facts struct {
 	Lead bool
 	// FloorInSite is whether it has.
 	FloorInSite bool
+	// Relayed is whether a request for the nearest floor copy would go by other boxes, for want of a connection.
+	Relayed bool
 }
 
 // FactsOf fills in what a record says. isFirstInSite is whether this box would lead the piece, if its site had no floor copy.
@@ -95,6 +97,8 @@ type entry struct {
 	// taken has the chunks that have ever been read here. owed has those that are charged to the account, held or not.
 	taken, owed                           object.ChunkSet
 	lead, floorInSite, superseded, queued bool
+	// isNewName is set if it was entered as it was published, with no demand to inherit, so that its age is known.
+	isNewName bool
 	// awaited is set from when a reader waits for it until it arrives.
 	awaited bool
 	// tiled is set if it is read in short ranges, so that a reader may begin anywhere in it.
@@ -133,13 +137,16 @@ type Table struct {
 	rent     Worth
 	forecast forecast
 	families families
+	arrivals arrivals
 	hints    hints
 	sampler  sampler
 	// account is this box's, and pooled its neighbourhood's. Together they give the price, and what waits cost.
 	account, pooled Account
 	price           float64
 	tail            tail
-	candidates      candidates
+	// relayedShare of the pieces that this box has lately come to lead would be fetched through relays.
+	relayedShare float64
+	candidates   candidates
 }
 
 // NewTable makes a Table that knows nothing.
@@ -178,6 +185,7 @@ func (t *Table) enter(f Facts, now time.Duration) *entry {
 		}
 		e.kin = f.Kin
 		t.families.count(e, 1)
+		t.noteRoute(f)
 	}
 	e.leadKey = f.LeadKey
 	e.bytes = f.Bytes
@@ -254,7 +262,7 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news New
 		e.opening = 0 // this read is better evidence than the usual estimate
 	}
 	t.age(e)
-	keptForThis := e.hint != 0 && e.hint != NewSibling
+	keptForThis := e.hint != 0
 	if r.Start != 0 {
 		t.begin(e, r)
 	} else if e.isRest && r.ByClient {
@@ -267,9 +275,7 @@ func (t *Table) Read(r Reading, facts func() Facts, now time.Duration) (news New
 	if ahead := r.Ahead &^ e.held; ahead != 0 && e.lead {
 		t.charge(e, ahead, ForNextRange)
 	}
-	if s := &t.hints.Siblings[e.kin[inFolder]%siblingFolders]; s.Folder == e.kin[inFolder] {
-		s.Unread = 0
-	}
+	t.arrivals.read(e.kin[inFolder])
 	t.credit(e, 1, 0)
 	e.read = t.clock
 	e.active = now

@@ -125,7 +125,7 @@ func TestLiveSegmentsArePrefetchedWhileTheyHaveViewersAndDoNotStay(t *testing.T)
 	random := rand.New(rand.NewPCG(1, 2))
 	stream := func(first, n, viewers int) (prefetched int) {
 		for v := first; v < first+n; v++ {
-			l.Expect(factsOf(piece(v, 0)), NewSibling, 0, l.now)
+			l.EnterNewName(factsOf(piece(v, 0)), l.now)
 			if _, ok := l.Prefetch(piece(v, 0)); ok {
 				prefetched++
 				l.offer(piece(v, 0))

@@ -18,7 +18,7 @@ const (
 	ForScent                    // other sites read it
 	ForHistory                  // it was read here, in part or before it dissolved
 	ForSuccession               // its name's last version was read here
-	ForSibling                  // it is new, and the last new names in its folder were read here
+	ForSibling                  // its name is new, and new names like it were read here
 	ForStep                     // it is a usual step from a name that was just read
 	ForNextRange                // it follows a range that was just read
 	ForTrain                    // it follows a range that was just read in a neighbouring site
@@ -49,7 +49,7 @@ func (ys *Yields) All() iter.Seq2[Reason, Yield] {
 
 // reasonOf is the rule whose evidence makes a read of an entry likely.
 func (t *Table) reasonOf(e *entry) Reason {
-	if chance, _ := t.hints.outlook(t, e); chance > 0 && (e.hint != NewSibling || e.news == 0) {
+	if chance, _ := t.hints.outlook(t, e); chance > 0 {
 		return e.hint.reason()
 	}
 	switch {
@@ -59,6 +59,8 @@ func (t *Table) reasonOf(e *entry) Reason {
 		return ForHistory
 	case e.news > 0:
 		return ForScent
+	case e.isNewName:
+		return ForSibling
 	}
 	return ForListing
 }
@@ -67,8 +69,6 @@ func (h Hint) reason() Reason {
 	switch h {
 	case Arriving:
 		return ForTrain
-	case NewSibling:
-		return ForSibling
 	case NextName:
 		return ForStep
 	case OnOrder:

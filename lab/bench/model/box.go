@@ -59,7 +59,9 @@ func newBox(n *network, m roster.Member, s *site, scales placement.Scales) *box 
 
 func (b *box) facts(rec object.Record, piece int) placement.Facts {
 	floor := b.floorFor(b.site, rec).site
-	return placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor == b.site, b.lead(b.site, rec, piece) == b)
+	f := placement.FactsOf(rec, piece, b.site.rtt[floor.index], floor == b.site, b.lead(b.site, rec, piece) == b)
+	f.Relayed = b.Relayed
+	return f
 }
 
 // read gets chunks for a client or a site-mate, who waits for waitBytes if the reading has a start.
@@ -228,7 +230,7 @@ func (b *box) published(rec, previous object.Record, isOrdered bool) {
 			b.prefetchSoon(f.Piece)
 		}
 	}
-	if f := b.facts(rec, 0); f.Lead && !inherited && !isOrdered && !b.NoSiblings && b.table.ExpectSibling(f, b.now) {
+	if f := b.facts(rec, 0); f.Lead && !inherited && !isOrdered && !b.NoSiblings && b.table.EnterNewName(f, b.now) {
 		b.prefetchSoon(f.Piece)
 	}
 }

@@ -5,6 +5,7 @@ package model
 
 import (
 	"container/heap"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,12 +25,14 @@ type Options struct {
 	NoTrains     bool // a site knows nothing of the ranges that its neighbours read
 	NoSteps      bool // a name says nothing of those with nearby numbers
 	NoSuccession bool
-	NoSiblings   bool // a new name is no hint
+	NoSiblings   bool // a new name is not guessed at
 	NoFill       bool // nothing is prefetched but on a hint or a new version
 	NoPool       bool // each box has a price of its own
 	NoOrders     bool
 	NoLessons    bool // each box learns alone
 	NoSpares     bool // a site keeps one copy of a piece, however hot
+	// Relayed has every far request go through relays, as it would among thousands of boxes.
+	Relayed bool
 }
 
 const (
@@ -98,6 +101,7 @@ func Run(w *workload.Workload, o Options) (Figures, error) {
 	for _, o := range w.Objects {
 		n.record(object.Name(o.Name), o.Bytes, roster.Site(o.Site))
 	}
+	n.names = slices.Sorted(maps.Keys(n.newest))
 	for e, err := range w.Events {
 		if err != nil {
 			return Figures{}, err
@@ -205,9 +209,6 @@ func (n *network) record(name object.Name, size int64, home roster.Site) object.
 		floor = append(floor, b)
 		b.makeWay()
 	}
-	if at, known := slices.BinarySearch(n.names, name); !known {
-		n.names = slices.Insert(n.names, at, name)
-	}
 	n.newest[name] = rec
 	n.records = append(n.records, rec)
 	n.floors = append(n.floors, floor)
@@ -218,6 +219,9 @@ func (n *network) publish(name object.Name, size int64, publisher *box) {
 	home := publisher.site
 	previous, isRewrite := n.newest[name]
 	rec := n.record(name, size, home.name())
+	if at, known := slices.BinarySearch(n.names, name); !known {
+		n.names = slices.Insert(n.names, at, name)
+	}
 	var saved time.Duration
 	for _, b := range n.floors[rec.Version] {
 		if b.site != home {
