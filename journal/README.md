@@ -199,6 +199,7 @@ scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the pr
 - [workloads](workloads.md), [two-days](two-days.md): demand that isn't kind, and a scale model of two days
 - [one-budget](one-budget.md): what may be fetched ahead, rule by rule
 - [one-price](one-price.md): a guess is worth what it does for the slowest reads, and rules have no accounts of their own
+- [relayed-guesses](relayed-guesses.md): a new name is forecast like any other, and waste through relays counts threefold
 - [unseen-workloads](unseen-workloads.md): first playings of traffic that nobody had tuned for
 - [live-workloads](live-workloads.md): streams, feeds and maps, on which Tidewater has little lead over nginx
 - [packet-links](packet-links.md): real TCP between boxes on one machine

@@ -1,0 +1,90 @@
+# Why a large network guessed so badly
+
+**Problem.** [2,000 boxes](where-the-time-goes.md#the-third-table-2000-boxes-of-ddccbaa5) read 21% of what they fetched ahead, and 13% of `sibling`'s bytes. 400 boxes at the full rate of reads read 36%.
+[One price](one-price.md) had been chosen on networks of 30 to 120 boxes.
+
+## A neighbourhood in the model
+
+[A small tool](relayed-guesses-neighbourhood.patch) makes every read of a few neighbouring sites of the 4,000. One box in each twelfth other site holds the floor. The catalogue and the publishes are the whole network's.
+
+| name | sites | boxes | reads a second, each box | scored, s |
+| --- | --- | --: | --: | --- |
+| *stations* | the 16 nearest `station160` | 90 | 10 | 50 to 260 |
+| *stadium* | the 12 nearest `stadium3` | 142 | 10 | 50 to 260 |
+| *full rate* | the 10 nearest `station160` | 52 | 100 | 120 to 300 |
+
+The model read 16%, 17% and 35% of its guesses there, and `sibling` was the largest rule at the lower rate. So it shows the fault. It has no CPU, relays or crowds, and its far holders have few other readers, so it understates what waste costs.
+All figures from it are of one seed, and two runs differ by about 3% in the tail, which is the mean wait from p98.5 to p99.5.
+
+## Three causes
+
+Each guess was logged with its forecast chance, and with whether it was then read.
+
+1. **The hint for a new name was miscalibrated.** It went by the last eight names of a folder, in 256 slots that some thousands of folders shared, and knew nothing of size. Where it said 48% and 87%, 18% and 10% of the bytes were read.
+2. **It also paid a lower price than other rules.** A forecast is credited only with the reads that it expects soon, a third or less of all, and a hint with its whole chance. So a clip's start with one chance in ten outbid a page with one in three.
+   With the chance mended and nothing else, `sibling` fetched as much as before.
+3. **The allowance took no notice of relays.** It lets a neighbourhood waste a third of what it needs, which was chosen where a far chunk is sent once. Among thousands it is sent three times, and so is its request.
+
+We had suspected slow learning. At the full rate the forecast errs, if at all, on the low side.
+
+## The two changes
+
+- **The hint is deleted.** A new name is an entry like any other, with its age as a trait. The forecast already knew its size, folder and kin, and neighbours share what it learns.
+- **Waste counts once for each hop,** in the price and against the allowance. A box averages whether the floor copies of its last few dozen pieces are reached through relays. Up to 145 boxes none is, and nothing changes.
+
+| | tail, ms | bytes over an ideal cache's | chunk messages a read, unrelayed | % of reads that left the site | MB ahead | read |
+| --- | --: | --: | --: | --: | --: | --: |
+| *stations:* as it was | 129 | 1.31 | 3.54 | 41.0 | 1,005 | 16% |
+| no hint | 143 | 1.18 | 3.39 | 42.6 | 562 | 24% |
+| and hops | 158 | 1.11 | 3.13 | 45.9 | 262 | 29% |
+| no guesses but orders | 181 | 1.06 | 2.95 | 50.4 | 27 | 42% |
+| *stadium:* as it was | 111 | 1.72 | 3.49 | 26.6 | 1,601 | 17% |
+| no hint | 117 | 1.60 | 3.42 | 27.6 | 1,177 | 21% |
+| and hops | 134 | 1.40 | 3.02 | 31.6 | 453 | 31% |
+| no guesses but orders | 164 | 1.30 | 2.79 | 37.6 | 33 | 48% |
+| *full rate:* as it was | 19.2 | 1.36 | 2.14 | 2.4 | 7,166 | 35% |
+| no hint | 19.3 | 1.34 | 2.14 | 2.4 | 6,891 | 35% |
+| and hops | 20.7 | 1.19 | 2.01 | 4.7 | 3,047 | 50% |
+| no guesses but orders | 24.7 | 1.11 | 1.86 | 13.1 | 393 | 73% |
+
+The rows with hops, and the full rate's with no hint, were taken without the fading of the opening allowance.
+
+**This is a trade.** The model's tail is 8% worse at the full rate, and a fifth worse at a tenth of it, for 13 to 19% fewer bytes and 6 to 13% fewer messages. It pays only where waste is in the readers' way, as it was in the real runs.
+**At a tenth of the reads no price has half read:** even the next version of a page is read only 35 to 44% of the time, since the network publishes as often as a station reads.
+
+On small networks only the first change applies. Cells are tail / bytes.
+
+| | with the hint | without |
+| --- | --- | --- |
+| `homeward`; `festival`; `evening` | 10.2 / 1.34; 20.1 / 1.22; 5.8 / 1.01 | 10.4 / 1.35; 20.2 / 1.22; 5.8 / 1.02 |
+| `fog`; `auction`; `fair` | 7.0 / 1.07; 9.7 / 1.34; 18.1 / 1.40 | 7.0 / 1.06; 9.7 / 1.35; 18.6 / 1.40 |
+| `rush`; `longtail` | 7.1 / 1.17; 44.5 / 1.14 | 7.3 / 1.17; 44.1 / 1.13 |
+| `transit`; `match-night` | 32.1 / 1.42; 15.3 / 1.34 | 32.0 / 1.43; 14.8 / 1.34 |
+| `town`; `rides` † | 23.6 / 1.19; 4.0 / 1.15 | 23.4 / 1.19; 4.0 / 1.15 |
+| warm: `weekday`; `patchwork`; `longtail` † | 13.5 / 1.17; 41.9 / 1.05; 28.1 / 1.27 | 13.4 / 1.17; 43.2 / 1.05; 28.2 / 1.27 |
+
+† Also without the fading.
+
+## What failed
+
+- **Grading the hint,** as a site-mate's guesses are graded. Its chances became true by count, and it fetched 708 MB for the stations, of which 9% were read.
+- **A least chance that rises with the share of misses.** It had the stadium read 40%, but a cold network never got warm: `homeward`'s tail went from 10 to 15 or 27.
+- **An allowance that is earned only by guesses that are read,** which would have half read in the long run. Reads come too long after their guesses: `rush` went from 7.1 to 9.6. With hops it added nothing.
+- **32 KB for a chunk's messages, in place of 8.** Again `rush` went to 9.7. With hops, 24 KB sent 6.5% of the full rate's reads out, for 1% of its messages.
+- **A higher price on a thin link,** tried only together with that: the stations' tail rose to 170, and a fifth was read.
+- **Doing without the fading of the opening allowance,** again. It gained 6% of a cold `longtail`'s tail and cost 3% in bytes, but CI's growth check failed at 1.75. With it that check has 1.23.
+  It passes because 250 boxes then guess as little as 1,000, and so miss as often in a cut. It shows no gain for the 1,000.
+
+## The limit
+
+These are the reads that are a site's first of their bytes, in the last minute at the full rate. With no guesses, all but those with a floor copy in the site leave it.
+
+| % of all reads | pages and images | clips and bundles |
+| --- | --: | --: |
+| a new version of a name that the site has read | 2.8 | 0.0 |
+| another of the ten sites has read the name | 7.2 | 1.3 |
+| none of them has | 0.2 | 0.5 |
+| a seek into the middle | | 0.3 |
+
+**The last two rows, 1.0%, have no sign in the neighbourhood that would single them out.** The clips of the second row have one, but about one guess in five at them is read. So with half of the bytes read, over 2% of reads leave a station,
+and the p99 is a far read's wait. At a tenth of the rate the last two rows are 5%, even round the stadium.
