@@ -63,6 +63,9 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [http3-reads-are-aged-by-two-clocks](http3-reads-are-aged-by-two-clocks.md) | a box whose process was an hour ahead of its kernel shed large HTTP/3 reads |
+| [one-spoilt-rehearsal-costs-30-s](one-spoilt-rehearsal-costs-30-s.md) | a leader with slow commits stayed for over a minute |
+| [slow-box-is-missed-behind-an-uneven-uplink](slow-box-is-missed-behind-an-uneven-uplink.md) | with jitter or loss on its site's uplink, a box with a tenth of its CPU kept its roles |
 | [service-is-refused-after-50000-removals](service-is-refused-after-50000-removals.md) | a folder with very many removals couldn't be looked at |
 | [go-get-is-starved-by-its-own-watch](go-get-is-starved-by-its-own-watch.md) | a slow `Get` of a busy name failed while its `Client` watched that name |
 | [interrupted-deploy-holds-room-unseen](interrupted-deploy-holds-room-unseen.md) | the files of a deploy that was cut short can't be freed for a day |
