@@ -42,7 +42,7 @@ Stronger are: a floor for each part of a large version, releases of any size, HT
 It has six new rules, each with planted violations: `parts`, `large-release`, `expected`, `filled`, `http3` and `restored`. The older rules now judge a large version part by part,
 and judge tiles and HTTP/3 like any other request. Its test of imports allows quic-go, since the standard library has no HTTP/3 client.
 
-Five changes make it blame less. Each followed an early run, and its author made them with no second reader.
+Seven changes make it blame less. Each followed an early run, and its author made them with no second reader.
 
 | rule | change | why |
 | --- | --- | --- |
@@ -51,6 +51,8 @@ Five changes make it blame less. Each followed an early run, and its author made
 | `exact`, `settled` | A floor file may be a part of an unfinished multipart upload. | A box with no room gives even small parts floors. |
 | `command` | `get` may fail if its first box may have begun a version that its other boxes lack. | It may not go backwards. |
 | `saved`, `floor` | A file that has gone before it is hashed counts as a copy for as long as it was there. | It was ignored, so a late checker missed copies. The report now says how late it was. |
+| `kept`, `floor` | Of a tile's several uploads, only those that last to the end are versions. | A deploy staged files again, and then did not need them. Their version's own upload had its floor. |
+| `caught-up` | The stale answers of a box that is refilling its disk don't show its position. | It may answer by excerpts, as one may after a heal. |
 
 `adopted` allows a broken large upload's parts in `lost+found`, and `settled` those of an unfinished multipart one, as the documents do.
 

@@ -31,6 +31,7 @@ type disks struct {
 	files   map[*box]map[string]int // contents by path
 	places  map[int]map[place]bool  // the same, by content
 	uploads map[string]int          // contents by the id in their files' names
+	unread  map[string][]place      // likewise, the files of uploads whose content is not known yet
 	waiting map[string]mark
 	serial  int
 }
@@ -60,7 +61,7 @@ func watchDisks(boxes []*box, marks, strays string, rec *recorder, library *libr
 		return nil, err
 	}
 	d := &disks{rec: rec, library: library, fd: fd, marks: marks, strays: strays,
-		watches: map[int]watch{}, files: map[*box]map[string]int{}, places: map[int]map[place]bool{}, uploads: map[string]int{}, waiting: map[string]mark{}}
+		watches: map[int]watch{}, files: map[*box]map[string]int{}, places: map[int]map[place]bool{}, uploads: map[string]int{}, unread: map[string][]place{}, waiting: map[string]mark{}}
 	if err := os.MkdirAll(marks, 0o755); err != nil {
 		return nil, err
 	}
@@ -102,16 +103,28 @@ func (d *disks) look(b *box, path, what string) {
 	if file, err := os.ReadFile(path); err == nil {
 		id = d.identify(file)
 		if id != wrongBytes {
-			d.uploads[upload] = id
+			d.learn(upload, id)
 		} else if what == "made" && d.files[b][path] == 0 {
 			os.WriteFile(filepath.Join(d.strays, b.Name+"-"+filepath.Base(path)), file, 0o644)
 		}
 	}
-	if d.files[b][path] != id {
+	if id == 0 {
+		d.unread[upload] = append(d.unread[upload], place{b, path})
+	} else if d.files[b][path] != id {
 		d.forget(b, path, "deleted")
 		d.set(b, path, id)
 		d.note(what, b, path)
 	}
+}
+
+// learn also records the upload's files that were made before any could be read, and whose deletion is yet to be seen.
+func (d *disks) learn(upload string, id int) {
+	d.uploads[upload] = id
+	for _, at := range d.unread[upload] {
+		d.set(at.box, at.path, id)
+		d.note("made", at.box, at.path)
+	}
+	delete(d.unread, upload)
 }
 
 // identify gives the content that a file is, and records it if that is a part which is new.
@@ -136,6 +149,10 @@ func (d *disks) note(what string, b *box, path string) {
 }
 
 func (d *disks) forget(b *box, path, what string) {
+	upload, _, _ := strings.Cut(filepath.Base(path), ".")
+	if unread := d.unread[upload]; unread != nil {
+		d.unread[upload] = slices.DeleteFunc(unread, func(at place) bool { return at == place{b, path} })
+	}
 	if _, known := d.files[b][path]; known {
 		d.note(what, b, path)
 		delete(d.places[d.files[b][path]], place{b, path})

@@ -20,22 +20,23 @@ func (s span) overlaps(o span) bool { return s.from <= o.to && o.from <= s.to }
 // A history is a record, arranged for the judge's questions. Where the time of a fault is uncertain, it takes the longest.
 type history struct {
 	*Record
-	ops       map[int]*Op
-	puts      map[int]*Op      // by content
-	parts     map[int][]*Part  // by the large content that they are of, in order
-	lastPuts  map[string]*Op   // by name
-	deletions map[string][]*Op // by name; with the releases, since that of the newest makes one
-	down      map[string][]span
-	hung      map[string][]span  // when its disk hung, or it was being ordered out
-	full      map[string][]span  // when its disk had little room
-	retired   map[string]float64 // since when it is no longer of the network
-	cuts      []cut
-	losses    map[string][]float64 // when a box may have lost its ledger
-	shown     map[string][]showing // what each box has shown that it knows, in order
-	versions  map[string][]*version
-	copies    map[int][]*floorCopy // the intact ones, by content
-	end       *Fault
-	adoptions []*Op
+	ops         map[int]*Op
+	puts        map[int]*Op      // by content
+	parts       map[int][]*Part  // by the large content that they are of, in order
+	tileDeploys map[int]*Op      // by the contents that they brought
+	lastPuts    map[string]*Op   // by name
+	deletions   map[string][]*Op // by name; with the releases, since that of the newest makes one
+	down        map[string][]span
+	hung        map[string][]span  // when its disk hung, or it was being ordered out
+	full        map[string][]span  // when its disk had little room
+	retired     map[string]float64 // since when it is no longer of the network
+	cuts        []cut
+	losses      map[string][]float64 // when a box may have lost its ledger
+	shown       map[string][]showing // what each box has shown that it knows, in order
+	versions    map[string][]*version
+	copies      map[int][]*floorCopy // the intact ones, by content
+	end         *Fault
+	adoptions   []*Op
 
 	failedTries map[uploadID]bool // uploads of a content that another upload published
 }
@@ -91,7 +92,8 @@ func indexOf(name string) string {
 }
 
 func newHistory(r *Record) *history {
-	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, parts: map[int][]*Part{}, lastPuts: map[string]*Op{}, deletions: map[string][]*Op{},
+	h := &history{Record: r, ops: map[int]*Op{}, puts: map[int]*Op{}, parts: map[int][]*Part{}, tileDeploys: map[int]*Op{},
+		lastPuts: map[string]*Op{}, deletions: map[string][]*Op{},
 		down: map[string][]span{}, hung: map[string][]span{}, full: map[string][]span{}, retired: map[string]float64{}, losses: map[string][]float64{},
 		shown: map[string][]showing{}, versions: map[string][]*version{}, copies: map[int][]*floorCopy{}, failedTries: map[uploadID]bool{}}
 	slices.SortStableFunc(r.Ops, func(a, b *Op) int { return cmp.Compare(a.T0, b.T0) })
@@ -158,14 +160,19 @@ func (h *history) readFaults() {
 
 func (h *history) readShowings() {
 	answeredAt := func(op *Op) float64 { return cmp.Or(op.THead, op.T1) }
+	lastFresh := map[string]float64{} // by box
 	for _, op := range slices.SortedFunc(slices.Values(h.Ops), func(a, b *Op) int { return cmp.Compare(answeredAt(a), answeredAt(b)) }) {
 		if op.Version == 0 || !op.acked() && op.Status != 404 || op.mayBeAnothers() {
 			continue
 		}
 		s := showing{at: answeredAt(op), ever: op.Version, onDisk: op.Version}
+		if !op.Stale && op.Exact == 0 {
+			lastFresh[op.Box] = s.at
+		}
+		isRefilling := op.Stale && h.lastLoss(op.Box, s.at) > lastFresh[op.Box] // and so may answer by excerpts
 		if n := len(h.shown[op.Box]); n > 0 {
 			last := h.shown[op.Box][n-1]
-			if op.Version > last.ever && h.mayBeLent(op) {
+			if op.Version > last.ever && (isRefilling || h.mayBeLent(op)) {
 				continue
 			}
 			s.ever = max(s.ever, last.ever)
@@ -214,7 +221,6 @@ func (h *history) catchingUp(box string, at float64) bool {
 func (h *history) readVersions() {
 	found := map[string]map[uint64]*version{}
 	releases := map[uint64]*Op{}
-	tileDeploys := map[int]*Op{} // by the contents that they brought
 	add := func(name string, number uint64, content int, deleted bool, writer *Op) {
 		if found[name] == nil {
 			found[name] = map[uint64]*version{}
@@ -223,7 +229,7 @@ func (h *history) readVersions() {
 			return
 		}
 		v := &version{number: number, content: max(0, content), deleted: deleted, acked: never, doomed: never}
-		v.writer = cmp.Or(writer, h.puts[content], tileDeploys[content])
+		v.writer = cmp.Or(writer, h.puts[content], h.tileDeploys[content])
 		if isApp(name) {
 			v.writer = releases[number]
 		}
@@ -239,7 +245,7 @@ func (h *history) readVersions() {
 		switch {
 		case op.Kind == "tiles":
 			for name, content := range op.Files {
-				tileDeploys[content] = op
+				h.tileDeploys[content] = op
 				if op.acked() {
 					add(name, op.Version, content, false, op)
 				}
@@ -254,7 +260,7 @@ func (h *history) readVersions() {
 	for _, op := range h.Ops {
 		for number, content := range op.Listing {
 			add(op.Name, number, content, content == 0, nil)
-			if deploy := tileDeploys[content]; deploy != nil { // acknowledged or not, it is a release, and so has all of its files
+			if deploy := h.tileDeploys[content]; deploy != nil { // acknowledged or not, it is a release, and so has all of its files
 				for name, content := range deploy.Files {
 					add(name, number, content, false, deploy)
 				}

@@ -57,6 +57,14 @@ func byNumber(number uint64) Op {
 	return Op{Status: 200, Version: number, Got: int(number), Exact: number}
 }
 
+// refilling wipes c1 at 300 s. Elsewhere main/x is then deleted, and main/y published.
+func refilling(p *planter) {
+	p.restart(299, "c1", 0)
+	p.fault(299.5, Fault{Kind: "wipe", Box: "c1"})
+	p.write(301, Op{Kind: "delete", Name: "main/x", Version: 30})
+	p.put(302, "main/y", 31, usual...)
+}
+
 func inTurn(steps ...func(*planter)) func(*planter) {
 	return func(p *planter) {
 		for _, step := range steps {
@@ -84,6 +92,9 @@ var largePlants = []plant{
 	planted("saved", broken, "a tile has two copies", func(p *planter) {
 		p.write(300, Op{Kind: "tiles", Name: tilesBucket, Version: 30, Files: map[string]int{aTile: 130}}, "a0", "b0")
 	}),
+	planted("kept", broken, "a tile's only upload is lost", inTurn(tiled(201), func(p *planter) { p.disk(400, "lost", 131, usual...) })),
+	planted("caught-up", broken, "a box that has refilled goes back past a deletion", inTurn(refilling,
+		answers(303, "main/x", served(20)), answers(304, "main/y", served(31).stale()), answers(305, "main/x", served(20).stale()))),
 	planted("expected", broken, "a whole site refuses in a cut", inTurn(expecting, answers(150, notice, unavailable))),
 	planted("expected", broken, "or after a restart in one", inTurn(expecting, func(p *planter) { p.restart(120, "c0", 0) }, answers(150, notice, unavailable))),
 	planted("filled", broken, "a calm site stays filling", func(p *planter) { p.ask(300, "a0", "expect", expectedPrefix, Op{Site: "c", Err: "not whole"}) }),
@@ -103,6 +114,7 @@ func TestRightAnswersOfLargeExpectedAndRestoredContentAreNotBlamed(t *testing.T)
 		"a whole site serves in a cut":           inTurn(expecting, answers(150, notice, served(12))),
 		"or refuses, with one of its boxes dead": inTurn(expecting, func(p *planter) { p.restart(145, "c0", 0) }, answers(150, notice, unavailable)),
 		"a box falls back to TCP in a cut":       answers(105, "main/x", Op{Status: 200, Version: 2, Got: 2, AtHost: true}),
+		"a refilling box answers by an excerpt":  inTurn(refilling, answers(304, "main/y", served(31).stale()), answers(305, "main/x", served(20).stale())),
 		"a restore has all":                      restoring(byNumber(1), byNumber(2), served(2)),
 	})
 }

@@ -95,11 +95,12 @@ func (h *history) readCopies() {
 // dropFailedTries leaves a content only the copies of uploads that became versions. A put becomes one version at most, by its last try,
 // since a box tries again only when it knows that it has failed. How long the files last says nothing: a release or a bug may take the version's first.
 // Of a deploy's uploads, those are versions too that a file has the number of, or that last to the end.
+// A large deploy lasts long enough for what it stages to be repaired under a number, and then not used. So of tiles only the second holds.
 func (h *history) dropFailedTries(content int, numbered map[uploadID]bool) {
 	traces := map[uploadID]*trace{}
 	for _, c := range h.copies[content] {
 		if traces[c.upload] == nil {
-			traces[c.upload] = &trace{span: c.span, upload: c.upload, ticket: c.ticket, hasVersion: numbered[c.upload]}
+			traces[c.upload] = &trace{span: c.span, upload: c.upload, ticket: c.ticket, hasVersion: numbered[c.upload] && h.tileDeploys[content] == nil}
 		}
 		traces[c.upload].to = max(traces[c.upload].to, c.to)
 	}
