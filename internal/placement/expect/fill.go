@@ -93,7 +93,7 @@ func (h *Holder) batchFrom(next func() (object.Piece, bool)) (batch []placement.
 // fetch brings a batch, and says how many of its pieces the box then has.
 func (h *Holder) fetch(ctx context.Context, batch []placement.Lack, soon bool) (kept int, anyFailed bool) {
 	h.Placement.BeforeGuesses(func() { anyFailed = h.Fill(ctx, batch, soon) })
-	h.Cache.Flush() // or a disk that fails every write would seem to keep any amount
+	h.Cache.Flush() // or a disk that fails every write would seem to have kept them
 	for _, lack := range batch {
 		if h.has(lack.Record, lack.Piece) {
 			kept++

@@ -55,6 +55,7 @@ type Placement interface {
 type Cache interface {
 	OnFloor(object.Record) bool
 	Held(object.Piece) object.ChunkSet
+	Lasting(object.Piece) object.ChunkSet
 	Flush()
 	Losses() uint64
 	Verify(rec object.Record, piece int) error
@@ -303,7 +304,7 @@ func (h *Holder) surveyAll(ctx context.Context) (took time.Duration) {
 
 func (h *Holder) has(file object.Record, piece int) bool {
 	all := object.ChunksIn(file.PieceSpan(piece).Length)
-	return h.Cache.Held(object.Piece{Version: file.Version, Index: piece}) == all || h.Cache.OnFloor(file)
+	return h.Cache.Lasting(object.Piece{Version: file.Version, Index: piece}) == all || h.Cache.OnFloor(file)
 }
 
 // room is what the disk has for demand copies.

@@ -1,12 +1,28 @@
 package cache
 
-import "harborline.example/tidewater/internal/sys/buffer"
+import (
+	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/buffer"
+)
 
 // A disk may be full or failing for only a moment, and in a cut a copy that is lost can't be fetched again. So a
 // chunk that the disk refuses is served from memory, and is written once the disk takes it.
 
 // maxRefusedBytes bounds that memory. Any more are lost.
 const maxRefusedBytes = maxUnwrittenBytes
+
+// Lasting is Held without the chunks that the disk has refused, which would not outlast the process.
+func (c *Cache) Lasting(p object.Piece) object.ChunkSet {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	held := c.pieceLocked(p).held
+	for chunk := p.Index * object.PieceChunks; chunk < (p.Index+1)*object.PieceChunks; chunk++ {
+		if _, isRefused := c.refused[chunkKey{Version: p.Version, Chunk: chunk}]; isRefused {
+			held &^= object.Only(chunk)
+		}
+	}
+	return held
+}
 
 func (c *Cache) keepRefusedLocked(key chunkKey, data buffer.Bytes) {
 	if c.refusedBytes+len(data.Data) > maxRefusedBytes {

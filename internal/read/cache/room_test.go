@@ -114,9 +114,16 @@ func TestAFailedWriteCostsNoCopyIfTheDiskIsMended(t *testing.T) {
 		if !canRead(c, during) || c.Losses() == losses {
 			t.Errorf("during %v, what was not written can't be read, or passes for saved", failure)
 		}
+		piece := during.PieceOf(0)
+		if c.Lasting(piece) != 0 {
+			t.Errorf("during %v, what is only in memory passes for lasting", failure)
+		}
 		medium.RefuseChanges(nil)
 		put(t, c, after)
 		c.Flush()
+		if c.Lasting(piece) == 0 || c.Lasting(piece) != c.Held(piece) {
+			t.Errorf("after %v, chunks %b of %b last", failure, c.Lasting(piece), c.Held(piece))
+		}
 		medium.LosePower(false)
 		c, _ = start(t, medium, smallDisk)
 		if !canRead(c, before) || !canRead(c, during) || !canRead(c, after) {
