@@ -120,14 +120,11 @@ func TestTheFormerProgramIsKeptForAsLongAsTheBoxMayGoBackToIt(t *testing.T) {
 }
 
 func TestTheBoxGoesBackFromAProgramThatHangsOnProbation(t *testing.T) {
-	// The program passes its trial, sends one pulse, and sends no more. If it is left to, it ends in good order.
-	passed := filepath.Join(t.TempDir(), "passed")
-	l := onTrial(t, "cp "+passed+" $(dirname $0)/"+stateFile+"; echo >&3; exec sleep 30")
-	l.TrialTime = 5 * time.Second
+	l := onTrial(t, "echo >&3; exec sleep 1000") // one pulse, and no more
 	st := l.adopt()
-	after := store{dir: t.TempDir()}
-	after.save(state{Installed: st.Installed, Current: st.Trial, IsOnProbation: true})
-	os.Rename(after.pathOf(stateFile), passed)
+	st.HasBegun = true
+	running := Running{store: l.store, program: st.Trial, state: st}
+	running.Pass()
 	isBack, err := l.launch(t.Context())
 	st, _ = l.store.load()
 	if !isBack || err != nil || st.Current != "" || st.Order != "order" || !strings.Contains(st.Failure, "it hung") {
