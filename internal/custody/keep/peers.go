@@ -91,6 +91,8 @@ type peerState struct {
 	isGivenUp bool
 	room      int64
 	losses    uint64
+	// overtaken is when it last lost a race to one that was asked later.
+	overtaken time.Time
 }
 
 func (p *peers) get(box roster.Box) peerState {

@@ -10,7 +10,6 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer"
 )
 
 // A publisher that can't keep a version itself has another trusted holder set room aside before the
@@ -95,11 +94,19 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 		return "", err
 	}
 	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
-	for _, m := range peer.LateLast(k.cfg.Net, custody.RankTrustedHolders(others, reservationKey(draft.Upload))) {
-		reply, _ := k.ask(ctx, m.Box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
+	boxes := k.promptFirst(custody.RankTrustedHolders(others, reservationKey(draft.Upload)))
+	winner, _, losers := k.race(ctx, boxes, 0, func(ctx context.Context, box roster.Box) outcome {
+		reply, _ := k.ask(ctx, box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
 		if reply.IsReserved {
-			return m.Box, nil
+			return kept
 		}
+		return declined
+	})
+	for _, box := range losers {
+		go k.endReservation(ctx, box, draft.Upload)
+	}
+	if winner != "" {
+		return winner, nil
 	}
 	_, err = k.findRoom(ctx, draft) // by what they have just said
 	return "", err
@@ -110,7 +117,7 @@ func reservationKey(upload object.UploadID) object.Version {
 	return object.Version(binary.BigEndian.Uint64(upload[len(upload)-8:]))
 }
 
-// endReservation gives back the room of a publish that has failed.
+// endReservation gives back the room of a publish that has failed, or has found other room.
 func (k *TrustedHolder) endReservation(ctx context.Context, box roster.Box, upload object.UploadID) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tick)
 	defer cancel()

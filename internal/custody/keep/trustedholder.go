@@ -87,6 +87,7 @@ type TrustedHolder struct {
 	fetching   chan struct{} // slots for copies that nobody is waiting for
 	reproving  chan struct{} // has a token while a deletion whose proof lapsed is tried again
 	rebuilt    atomic.Int64
+	hedges     atomic.Int32 // requests that are beside late ones
 	// needsReholding is set when another trusted holder may have lost trash files.
 	needsReholding atomic.Bool
 	// lossReports has the time at which each box last reported a lost floor.

@@ -214,7 +214,7 @@ func (u *upload) failed(m roster.Member) bool {
 // candidate is what this upload has learnt of a box, for custody to choose by.
 func (u *upload) candidate(m roster.Member) custody.Candidate {
 	link := u.cfg.Net.Link(m.Box)
-	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: link.Suspect, Slow: link.Slow}
+	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: link.Suspect, Slow: link.Slow || link.Late}
 	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box) || u.cfg.Distrusts != nil && u.cfg.Distrusts(m.Box)
 	for asked, err := range u.outcomes {
 		if err == nil {

@@ -45,10 +45,11 @@ func (r *race) finished(m roster.Member, took time.Duration) {
 func (r *race) straggles(m roster.Member, took time.Duration) bool {
 	rtt, _ := r.cfg.Net.RTT(m.Site)
 	allowed := straggleFactor*r.best + straggleTrips*rtt + r.grace
-	if !r.cfg.Net.Link(m.Box).Late { // or the uploads that it holds up would excuse it
+	isLate := r.cfg.Net.Link(m.Box).Late
+	if !isLate { // or the uploads that it holds up would excuse it
 		allowed = r.scaledByLoad(allowed)
 	}
-	if r.best == 0 || took <= allowed {
+	if r.best == 0 && !isLate || took <= allowed {
 		return false
 	}
 	r.cfg.Net.Straggled(m.Box, int(min(r.bytes, peer.MaxBodyBytes)))

@@ -130,3 +130,20 @@ func TestABusyPublisherGoesRoundAHolderThatSaysThatItIsLate(t *testing.T) {
 		}
 	})
 }
+
+func TestAPublisherSendsNothingToABoxThatSaysThatItIsLate(t *testing.T) {
+	scenario(t, 10, 1, roomy, func(t *testing.T, n *custodytest.Network) {
+		n.SetLate("s4-0")
+		var pieces atomic.Int64
+		n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
+			if to == "s4-0" && m.Kind == peer.KindStage {
+				pieces.Add(1)
+			}
+			return true
+		})
+		n.Publish(50, 2000)
+		if pieces.Load() > 0 {
+			t.Errorf("it was sent %d pieces", pieces.Load())
+		}
+	})
+}
