@@ -80,6 +80,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [catalogue-snapshots](catalogue-snapshots.md): readers that wait for no change
 - [expected-demand](expected-demand.md): leases in placement, in place of a fourth repair loop
 - [where-the-time-goes](where-the-time-goes.md): 4,000 boxes, machine by machine
+- [a-starved-box](a-starved-box.md): the loops by which a box that is short of CPU tipped over, and a race for the first kept copy
 - [inheriting-a-wait](inheriting-a-wait.md): why starved boxes refused reads, and healthy ones waited for them and for thin links
 - [convoy](convoy.md): why a box that was short of CPU stayed stuck
 - [expiry-by-tick](expiry-by-tick.md), [floor-at-size](floor-at-size.md): one compact entry for a publish; a million copies on a box

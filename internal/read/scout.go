@@ -19,9 +19,10 @@ import (
 type scout struct {
 	seeker
 	// from is the version from which it searches back.
-	from    object.Version
-	setsOut *time.Timer
-	callOff context.CancelFunc
+	from object.Version
+	// keepHome reports whether it was in time to keep the scout from setting out.
+	keepHome func() bool
+	callOff  context.CancelFunc
 	// missed is closed when the read needs the result.
 	missed chan struct{}
 	// spans is held for each call of the query's Span.
@@ -42,13 +43,14 @@ func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Reco
 	ctx, callOff := context.WithCancel(ctx)
 	ahead := &scout{from: rec.Version, callOff: callOff, missed: make(chan struct{}), done: make(chan struct{})}
 	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, excerpt: s.excerpt, scout: ahead}
-	ahead.setsOut = time.AfterFunc(version.ScoutAfter, func() {
+	setOut := func() {
 		defer close(ahead.done)
 		ahead.err = ahead.seek(ctx, query, newest)
 		if ahead.err == nil && ahead.foundBestChoice(&query, &newest) && ahead.awaitLastSearch(ctx) {
 			ahead.err = ahead.seek(ctx, query, newest)
 		}
-	})
+	}
+	ahead.keepHome = s.Clock.AfterFunc(version.ScoutAfter, func() { go setOut() })
 	s.scout = ahead
 }
 
@@ -77,7 +79,7 @@ func (s *scout) awaitLastSearch(ctx context.Context) bool {
 
 // keepScoutHome drops a scout that has yet to set out.
 func (s *seeker) keepScoutHome() {
-	if s.scout != nil && s.scout.setsOut.Stop() {
+	if s.scout != nil && s.scout.keepHome() {
 		s.scout.callOff()
 		s.scout = nil
 	}
