@@ -29,3 +29,4 @@ as other news is, so a cut and a restart take none back. A page carries its vers
 ## Tests that changed
 
 One expected S3's ranges to be refused or to come from the newest version, and now expects all from the older one. Two were about the 64 parts.
+So an unsigned download with no `If-Match` can now join two large versions if a cut begins or ends during it, as it could two small ones. It used to be refused. A signed one gets 412.
