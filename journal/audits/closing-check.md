@@ -30,6 +30,9 @@ These are weaker too, and were no known issue of 0.3.0:
 | Promise 4, limit 1 | A box that was far behind served the names that it had been sent. | Cut off again, it refuses them at a host name or by a rule that no excerpt covers. Upgraded meanwhile, it refuses them until an excerpt comes. |
 | Promise 4, limit 2 | It served any name that a trusted box said was unchanged. After 9 s it refused only if it was told of a change. | The first is no longer said. It also refuses "as in limit 7". |
 | `Prefer: wait` | A box that could not tell whether a name exists kept trying. An overloaded one held about 500 such reads. | It gives 503 within 2 s, unless the client names a least version. In an overload it holds 64. |
+| Overload | No read was shed while under 100 a second came. | A box that stays 100 ms late sheds at any rate but a trickle. A test of that went from 50 reads a second to 10. |
+| Cookies | A box refused a cookie after 16 missed elections, or four if it had 60 names. | It may after 12, however many names. |
+| S3, in a cut | No range of a large version came from an older one. | All may, so an unsigned download with no `If-Match` can be joined at one box. Large versions are new since 0.3.0. |
 | Recovery | A given-up version that a box still has "turns up" in `lost+found`. | It "may turn up". The guide to that bucket still says each, and the check holds it to that. |
 | Upgrading | Reads and publishes went on. | A box that is far behind may refuse reads while formats are mixed, and they must not be mixed in a cut. |
 
@@ -42,7 +45,7 @@ Stronger are: a floor for each part of a large version, releases of any size, HT
 It has six new rules, each with planted violations: `parts`, `large-release`, `expected`, `filled`, `http3` and `restored`. The older rules now judge a large version part by part,
 and judge tiles and HTTP/3 like any other request. Its test of imports allows quic-go, since the standard library has no HTTP/3 client.
 
-Seven changes make it blame less. Each followed an early run, and its author made them with no second reader.
+Eight changes make it blame less. Each followed an early run, and its author made them with no second reader.
 
 | rule | change | why |
 | --- | --- | --- |
@@ -53,6 +56,7 @@ Seven changes make it blame less. Each followed an early run, and its author mad
 | `saved`, `floor` | A file that has gone before it is hashed counts as a copy for as long as it was there. | It was ignored, so a late checker missed copies. The report now says how late it was. |
 | `kept`, `floor` | Of a tile's several uploads, only those that last to the end are versions. | A deploy staged files again, and then did not need them. Their version's own upload had its floor. |
 | `caught-up` | The stale answers of a box that is refilling its disk don't show its position. | It may answer by excerpts, as one may after a heal. |
+| `recovers`, `http3` | No client uses HTTP/3 at a box with a wrong clock. | The check skews only the process's clock, so by the kernel's stamps each datagram seemed hours old, and puts were refused as abandoned. |
 
 `adopted` allows a broken large upload's parts in `lost+found`, and `settled` those of an unfinished multipart one, as the documents do.
 

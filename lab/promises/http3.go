@@ -73,8 +73,12 @@ type quicRoute struct {
 // quicConnections has, for each route, a function that gives its connection once it has been dialled, or nil if that failed.
 type quicConnections struct{ sync.Map }
 
-// transportTo gives HTTP/3, or else the fallback.
+// transportTo gives HTTP/3, or else the fallback. It gives that for a box with a wrong clock too: the check can't make the kernel's
+// clock as wrong as the process's, so such a box would take every datagram for one that had lain unread.
 func (all *quicConnections) transportTo(b *box, host string, fallback http.RoundTripper) http.RoundTripper {
+	if b.isSkewed.Load() {
+		return fallback
+	}
 	route := quicRoute{box: b, spell: b.spells.Load(), host: host}
 	dial, _ := all.LoadOrStore(route, sync.OnceValue(func() *http3.ClientConn { return all.dial(route) }))
 	if conn := dial.(func() *http3.ClientConn)(); conn != nil && conn.Context().Err() == nil {

@@ -84,7 +84,7 @@ func (j *judge) wasSiteHarmed(site string, during span) bool {
 func (j *judge) judgeHTTP3() {
 	for _, op := range j.Ops {
 		during := span{op.T0 - visibleIn, op.T1}
-		if op.AtHost && op.Status != 0 && j.calm(during) && j.running(op.Box, during) && !j.holds("http3", op.HTTP3) {
+		if op.AtHost && op.Status != 0 && j.skew(op.Box, op.T0) == 0 && j.calm(during) && j.running(op.Box, during) && !j.holds("http3", op.HTTP3) {
 			j.fail("http3", j.late(during), op, "with no fault for 10 s, the client had to fall back to TCP")
 		}
 	}

@@ -30,14 +30,15 @@ type box struct {
 	S3URL                string `json:"s3_url"`
 	AdminURL             string `json:"admin_url"`
 
-	up      atomic.Bool  // for clients to choose by
-	retired atomic.Bool  // for good
-	spells  atomic.Int64 // how often it has been started or resumed
-	mu      sync.Mutex
-	process *os.Process // nil while it is killed
-	paused  bool
-	skew    int64    // for its next start
-	prefix  []string // likewise
+	up       atomic.Bool  // for clients to choose by
+	retired  atomic.Bool  // for good
+	isSkewed atomic.Bool  // it was last started with a wrong clock
+	spells   atomic.Int64 // how often it has been started or resumed
+	mu       sync.Mutex
+	process  *os.Process // nil while it is killed
+	paused   bool
+	skew     int64    // for its next start
+	prefix   []string // likewise
 }
 
 // A network is `tidewater dev`, driven only by what the documents promise, but for slow links.
@@ -223,6 +224,7 @@ func (n *network) revive(b *box) {
 	}
 	argv := slices.Concat(b.prefix, b.Argv)
 	env := os.Environ()
+	b.isSkewed.Store(b.skew != 0)
 	if b.skew != 0 {
 		argv[len(b.prefix)] = n.skewedBinary
 		env = append(env, fmt.Sprint("SKEW_S=", b.skew))
