@@ -63,6 +63,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 
 | bug | what went wrong |
 | --- | --- |
+| [dead-boxes-in-most-sites-pass-for-a-cut](dead-boxes-in-most-sites-pass-for-a-cut.md) | a last copy waited over a minute for its repair, though every site was in reach |
 | [http3-reads-are-aged-by-two-clocks](http3-reads-are-aged-by-two-clocks.md) | a box whose process was an hour ahead of its kernel shed large HTTP/3 reads |
 | [one-spoilt-rehearsal-costs-30-s](one-spoilt-rehearsal-costs-30-s.md) | a leader with slow commits stayed for over a minute |
 | [slow-box-is-missed-behind-an-uneven-uplink](slow-box-is-missed-behind-an-uneven-uplink.md) | with jitter or loss on its site's uplink, a box with a tenth of its CPU kept its roles |

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A box whose co-holders are mostly silent has the transport probe up to maxThirdParties other boxes.
+	// A box whose co-holders are mostly silent has the transport probe up to maxThirdParties other boxes, and a site-mate of each.
 	maxThirdParties = 8
 	// probeTime is how long those probes are given before their verdict is read.
 	probeTime = 2 * time.Second
@@ -64,9 +64,20 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 }
 
 // thirdParties are the same each time: a fresh draw would sooner or later favour the small side of a cut.
-func (rp *Repairer) thirdParties(members *roster.Roster) []roster.Member {
-	sample := custody.Sample(members, roster.Score(rp.self.Box, 0), maxThirdParties)
-	return slices.DeleteFunc(sample, func(m roster.Member) bool { return m.Site == rp.self.Site })
+// Each comes with a site-mate, since one dead box says nothing of its site.
+func (rp *Repairer) thirdParties(members *roster.Roster) (parties []roster.Member) {
+	for _, m := range custody.Sample(members, roster.Score(rp.self.Box, 0), maxThirdParties) {
+		if m.Site == rp.self.Site {
+			continue
+		}
+		site := members.In(m.Site)
+		place := slices.IndexFunc(site, func(mate roster.Member) bool { return mate.Box == m.Box })
+		parties = append(parties, m)
+		if len(site) > 1 {
+			parties = append(parties, site[(place+1)%len(site)])
+		}
+	}
+	return parties
 }
 
 // probeThirdParties keeps the transport's verdicts on them fresh, for as long as they matter. A box that is suspect already costs nothing.

@@ -178,3 +178,24 @@ func TestTheSmallSideOfACutHurriesOnlyLastCopiesAndOnlyToTheirFloor(t *testing.T
 		}
 	})
 }
+
+// An even sample of the roster is the first box of every site, or else the second. Each case kills those of most sites.
+func TestADeadBoxInEachOfMostSitesDoesNotHoldUpALastCopy(t *testing.T) {
+	for place := range 2 {
+		t.Run(fmt.Sprint("box ", place), func(t *testing.T) {
+			scenario(t, 8, 2, func(t *testing.T, n *custodytest.Network) {
+				var dead []roster.Box
+				for site := range 5 {
+					dead = append(dead, roster.Box(fmt.Sprintf("s%d-%d", site, place)))
+				}
+				rec := publishOn(t, n, 1, 2000, dead[0], dead[4], "s7-0")[0]
+				n.Log.SetLeader(false)
+				for _, box := range dead {
+					n.Crash(box)
+				}
+				time.Sleep(deadline)
+				n.ExpectFloor(rec, dead...)
+			})
+		})
+	}
+}
