@@ -65,6 +65,24 @@ On small networks only the first change applies. Cells are tail / bytes.
 
 † Also without the fading.
 
+## A step that 6% of reads pass
+
+With fewer guesses, 4.7% of the full rate's reads left their site. That is past the 4% at which a step of waiting counted for half, so the small and near guesses, which are read most, were worth least. That share is now 6%.
+
+| | 4% | 6% | 8% |
+| --- | --- | --- | --- |
+| *full rate:* tail / bytes; left the site; read | 20.6 / 1.19; 4.7%; 50% | 20.1 / 1.19; 3.7%; 52% | 20.0 / 1.19; 3.5%; 53% |
+| *stations* | 158 / 1.11; 45.9%; 29% | 153 / 1.12; 44.8%; 31% | 149 / 1.13; 43.7%; 30% |
+| *stadium* | 134 / 1.40; 31.6%; 31% | 131 / 1.42; 29.9%; 31% | 125 / 1.46; 28.2%; 29% |
+| `homeward`; `festival`; `evening` | 10.4 / 1.35; 20.5 / 1.21; 5.8 / 1.02 | 10.1 / 1.37; 20.1 / 1.25; 5.6 / 1.03 | 10.3 / 1.38; 19.6 / 1.27; 5.5 / 1.03 |
+| `fog`; `auction`; `fair` | 7.0 / 1.06; 9.6 / 1.34; 18.6 / 1.40 | 6.9 / 1.07; 9.3 / 1.36; 16.7 / 1.42 | 6.9 / 1.07; 9.3 / 1.36; 16.4 / 1.42 |
+| `rush`; `longtail` | 7.3 / 1.17; 44.1 / 1.13 | 6.6 / 1.18; 43.7 / 1.18 | 6.8 / 1.18; 43.5 / 1.24 |
+| `transit`; `match-night`; `town` | 32.0 / 1.43; 14.8 / 1.34; 23.4 / 1.19 | 31.9 / 1.45; 15.0 / 1.34; 22.7 / 1.21 | |
+| warm: `weekday`; `patchwork`; `longtail` | 13.4 / 1.17; 43.2 / 1.05; 28.2 / 1.27 | 13.3 / 1.18; 43.6 / 1.05; 27.5 / 1.32 | |
+
+It takes a tenth off the tails of `fair` and `rush`, and adds up to 4% to the bytes. At 8% a cold `longtail` pays a tenth more for nothing. CI's growth check has 1.30, where 1.5 fails.
+Looking four times as far ahead also sent only 3.4% out at the full rate, but then 46% were read.
+
 ## What failed
 
 - **Grading the hint,** as a site-mate's guesses are graded. Its chances became true by count, and it fetched 708 MB for the stations, of which 9% were read.

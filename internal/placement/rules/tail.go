@@ -18,7 +18,7 @@ const (
 	waitStep  = 1.3
 	// A step that reachableShare of reads pass counts for half. It is above the hundredth that is the aim, since guesses lower
 	// the share themselves, and since a start that spans two pieces is counted for both.
-	reachableShare = 0.04
+	reachableShare = 0.06
 	// Saving any wait at all gains 1 for each secondsPerGain, so a guess that is nearly sure is made anywhere.
 	secondsPerGain = 3
 )
