@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -19,6 +20,7 @@ type Link struct {
 	mu      sync.Mutex
 	freeAt  time.Time
 	carried int64
+	filler  atomic.Int64
 }
 
 // Throttle puts a box behind a thin link, which outlasts a restart.
@@ -46,6 +48,9 @@ func (l *Link) Carried() int64 {
 	defer l.mu.Unlock()
 	return l.carried
 }
+
+// Filler counts the part of Carried with which boxes have tried their links.
+func (l *Link) Filler() int64 { return l.filler.Load() }
 
 // queue says when so many more bytes will have come.
 func (l *Link) queue(bytes int64) time.Time {
@@ -102,7 +107,11 @@ func (t throttledFiller) Call(ctx context.Context, to roster.Box, m peer.Message
 	links := []*Link{t.network.uplinks[to], t.network.downlinks[t.Self().Box]}
 	t.network.mu.Unlock()
 	for _, link := range links {
-		if link != nil && !sleep.For(ctx, time.Until(link.queue(int64(len(reply.Body))))) {
+		if link == nil {
+			continue
+		}
+		link.filler.Add(int64(len(reply.Body)))
+		if !sleep.For(ctx, time.Until(link.queue(int64(len(reply.Body))))) {
 			return peer.Reply{}, ctx.Err()
 		}
 	}

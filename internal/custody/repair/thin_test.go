@@ -239,6 +239,9 @@ func TestAWipedBoxKeepsItsCopysetsWhenItIsTheSourcesInThreeSitesThatAreSlow(t *t
 				t.Fatalf("version %d has moved to %v", rec.Version, n.Holding(rec))
 			}
 		}
-		expectCarriedOnce(t, link, len(records))
+		// Once one copyset is half here, its own source may be asked for filler.
+		if copies, want := link.Carried()-link.Filler(), int64(len(records))*clipBytes; copies != want || link.Filler() > want/20 {
+			t.Errorf("the link carried %d bytes of copies and %d of filler, for %d", copies, link.Filler(), want)
+		}
 	})
 }
