@@ -44,6 +44,7 @@ With 55 loops, which leave 3.5% of a core. The shares are of the reads at those 
 
 **At ten reads a second, refusing made things worse.** Eight boxes had 1.8% of a core, and one was a publisher. The old build failed 2% in its worst 5 s, and 64 places 56%: the places went to retries,
 and a retry's "later" ends a read whose first try was about to be answered. So under 16 first tries a second there are 160 places, and no read is refused for having lain.
+As built, no read failed at those boxes, and the busiest site's worst median was 1.1 s, where it had been 6.8.
 
 **With about a third of the CPU that it needs a box still tips.** Its lag nears a second, a lease takes a dozen such turns to renew, and accepting and refusing the retries is most of what it can do.
 
@@ -53,3 +54,15 @@ The guess was right in simulation: a publisher with no room asked one trusted ho
 Now the next is asked after four round trips and 250 ms, for the room and for the copy, and the loser is asked last for 20 s. It was not tried on real boxes, whose publishers here had room.
 
 Floor copies now avoid a box that says that it is late, and one that does is gone round even if no other far holder has finished. Healthy publishers' p99 in the trial was 0.9 to 2.8 s, and 2.3 s before, so **no gain is shown.**
+
+## After a heal
+
+Four of the trial's sites were cut off for 42 s. They had the news within 3 s, so **the 10 s seen among 2,000 boxes did not show,** and neither attempt was kept.
+
+| | stale answers in each of the first three seconds | their p95, ms |
+| --- | --- | --- |
+| as it is | 93, 51, 11% | 1,679, 796, 252 |
+| the window of entries opens several steps at once | 82, 17, 0% | 1,324, 501, 126 |
+| and nothing is guessed while the box catches up | 73, 30, 0% | 1,922, 1,183, 800 |
+
+The first failed `TestABoxCatchesUpOverALinkThatIsTooThinForFullAnswers`, probably because the window opens too far again after each narrowing.
