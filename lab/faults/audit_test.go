@@ -96,7 +96,7 @@ func (a *audit) scanLocked(b *harness.Box) (gone []*judge.Holding) {
 			content, err := os.ReadFile(filepath.Join(floorOf(b), name))
 			if id, ok := a.written.Load(sha256.Sum256(content)); ok && err == nil {
 				files[name] = id.(int)
-				a.changeLog.writes[uploadOf(name)] = id.(int)
+				a.changeLog.sawIntact(b, uploadOf(name), id.(int))
 			}
 		}
 		intact[files[name]] = true

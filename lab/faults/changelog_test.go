@@ -17,6 +17,13 @@ type changeLog struct {
 	held    map[*harness.Box]map[string]bool
 	changes []judge.Change
 	writes  map[string]int // by upload, as the looks have found from the bytes
+	// spoilt has the copies whose latest change is the test's own damage.
+	spoilt map[copyAt]bool
+}
+
+type copyAt struct {
+	box    *harness.Box
+	upload string
 }
 
 // An event is a name's coming to a folder, or its going.
@@ -33,7 +40,7 @@ func uploadOf(name string) string {
 }
 
 func newChangeLog(tr *trial) *changeLog {
-	d := &changeLog{tr: tr, watcher: newWatcher(tr.t), held: map[*harness.Box]map[string]bool{}, writes: map[string]int{}}
+	d := &changeLog{tr: tr, watcher: newWatcher(tr.t), held: map[*harness.Box]map[string]bool{}, writes: map[string]int{}, spoilt: map[copyAt]bool{}}
 	d.catchUp(nil)
 	return d
 }
@@ -74,10 +81,25 @@ func (d *changeLog) destroy(b *harness.Box, spoilt func(upload string) bool) {
 	}
 }
 
+// sawIntact takes a look's word that a file has a write's bytes. A start mends a file in place from its log of small
+// copies, and no name changes. Such a copy counts again from now, after every change that has happened so far.
+func (d *changeLog) sawIntact(b *harness.Box, upload string, write int) {
+	d.writes[upload] = write
+	at := copyAt{box: b, upload: upload}
+	if !d.spoilt[at] || d.held[b] == nil {
+		return
+	}
+	d.catchUp(nil)
+	if d.spoilt[at] {
+		d.enter(b, judge.Change{Upload: upload, Came: true})
+	}
+}
+
 func (d *changeLog) enter(b *harness.Box, c judge.Change) {
 	c.Box = b.Name
 	c.At = d.tr.now()
 	d.held[b][c.Upload] = c.Came
+	d.spoilt[copyAt{box: b, upload: c.Upload}] = c.Destroyed
 	d.changes = append(d.changes, c)
 }
 

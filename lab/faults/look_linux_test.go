@@ -99,3 +99,24 @@ func TestADipOfMicrosecondsIsFound(t *testing.T) {
 	tr.audit.close(&tr.record)
 	tr.expectBroken(judge.Dipless)
 }
+
+func TestARottenCopyCountsAgainOnlyOnceALookHasFoundItMendedInPlace(t *testing.T) {
+	tr, last, path := withCopyOnLastDisk(t)
+	tr.pause(tr.Boxes...)
+	defer tr.revive(tr.Boxes...)
+	intact, err := os.ReadFile(path)
+	harness.Must(t, err)
+	isCounted := func() bool {
+		harness.Must(t, os.Chtimes(floorOf(last), time.Now(), time.Now())) // or the look passes the folder by
+		tr.audit.look()
+		return tr.audit.changeLog.held[last][uploadOf(filepath.Base(path))]
+	}
+	tr.audit.rot(last, tr.saved, tr.flip)
+	if isCounted() {
+		t.Error("the rotten copy counts")
+	}
+	harness.Must(t, os.WriteFile(path, intact, 0o600))
+	if !isCounted() {
+		t.Error("the mended copy does not count")
+	}
+}
