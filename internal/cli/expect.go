@@ -115,7 +115,7 @@ func (in *invocation) listExpectations(ctx context.Context, chosen, prefix strin
 
 func untilOf(e expect.Expectation) string {
 	if e.Until.IsZero() {
-		return "withdrawn"
+		return "further notice"
 	}
 	return e.Until.Local().Format("2006-01-02 15:04:05 MST")
 }

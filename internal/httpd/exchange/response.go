@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -207,8 +208,12 @@ func (w *Response) send(body []byte, isLast bool) {
 
 // guessType does for an http.Handler what net/http would.
 func (w *Response) guessType(body []byte) {
-	_, isSet := w.header["Content-Type"]
-	if w.isStandard && !isSet && len(body) > 0 && w.header.Get("Content-Encoding") == "" {
+	if !w.isStandard || len(body) == 0 {
+		return
+	}
+	_, isSet := w.header["Content-Type"] // even to nothing, which asks for no guess
+	isAdded := slices.ContainsFunc(w.head.Fields, func(f Field) bool { return f.Name == "Content-Type" })
+	if !isSet && !isAdded && w.header.Get("Content-Encoding") == "" {
 		w.Add("Content-Type", http.DetectContentType(body))
 	}
 }
