@@ -45,7 +45,7 @@ Stronger are: a floor for each part of a large version, releases of any size, HT
 It has six new rules, each with planted violations: `parts`, `large-release`, `expected`, `filled`, `http3` and `restored`. The older rules now judge a large version part by part,
 and judge tiles and HTTP/3 like any other request. Its test of imports allows quic-go, since the standard library has no HTTP/3 client.
 
-Eight changes make it blame less. Each followed an early run, and its author made them with no second reader.
+Eight changes make it blame less. Each followed an early run. A second reader found the first five fair, once `command` had been narrowed. The last three had none.
 
 | rule | change | why |
 | --- | --- | --- |

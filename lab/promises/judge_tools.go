@@ -47,7 +47,7 @@ func (j *judge) judgeFailedFetch(op *Op) {
 	during := span{op.T0 - visibleIn, op.T1}
 	begun := op.Min // if its first box began a later version, it may not go back from that
 	for _, v := range j.versions[op.Name] {
-		if v.began() < op.T1 && v.number <= j.knew(op.Box, op.T1).ever {
+		if v.began() < op.T1 && v.number <= j.knew(op.Box, op.T1).ever && !j.wasDown(op.Box, span{op.T0, op.T1}) {
 			begun = max(begun, v.number)
 		}
 	}

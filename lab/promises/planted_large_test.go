@@ -95,6 +95,10 @@ var largePlants = []plant{
 	planted("kept", broken, "a tile's only upload is lost", inTurn(tiled(201), func(p *planter) { p.disk(400, "lost", 131, usual...) })),
 	planted("caught-up", broken, "a box that has refilled goes back past a deletion", inTurn(refilling,
 		answers(303, "main/x", served(20)), answers(304, "main/y", served(31).stale()), answers(305, "main/x", served(20).stale()))),
+	planted("command", broken, "get gives up, though its first box was dead and began nothing", func(p *planter) {
+		p.fault(140, Fault{Kind: "kill", Box: "b1"})
+		p.ask(150, "b1", "fetch", "main/x", Op{Err: "exit status 1", Others: []string{"c1"}})
+	}),
 	planted("expected", broken, "a whole site refuses in a cut", inTurn(expecting, answers(150, notice, unavailable))),
 	planted("expected", broken, "or after a restart in one", inTurn(expecting, func(p *planter) { p.restart(120, "c0", 0) }, answers(150, notice, unavailable))),
 	planted("filled", broken, "a calm site stays filling", func(p *planter) { p.ask(300, "a0", "expect", expectedPrefix, Op{Site: "c", Err: "not whole"}) }),
