@@ -41,10 +41,12 @@ With 55 loops, which leave 3.5% of a core. The shares are of the reads at those 
 | --- | --: | --: | --: | --- | --: |
 | before | 59% | 21% | 9.0 s | 48%, 23 s | 16 to 23% |
 | after | 88% | 82% | 2.5 s | 0, 3 s | 0 to 1% |
+| again, with the rule of 60 below | 96% | 94% | 1.9 s | 0, 1.4 s | 0 |
 
 **At ten reads a second, refusing made things worse.** Eight boxes had 1.8% of a core, and one was a publisher. The old build failed 2% in its worst 5 s, and 64 places 56%: the places went to retries,
 and a retry's "later" ends a read whose first try was about to be answered. So under 16 first tries a second there are 160 places, and no read is refused for having lain.
 As built, no read failed at those boxes, and the busiest site's worst median was 1.1 s, where it had been 6.8.
+The same goes for a box that gets under 60 requests a second, hits and retries included. That was added because an independent check found two tests of 50 a second loosened to 10. They have 50 again.
 
 **With about a third of the CPU that it needs a box still tips.** Its lag nears a second, a lease takes a dozen such turns to renew, and accepting and refusing the retries is most of what it can do.
 

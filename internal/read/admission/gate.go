@@ -110,6 +110,9 @@ type Gate struct {
 
 	// firstTries are those of the offered reads that no other box has failed, whatever their size.
 	firstTries offered
+	// requests are all that have been taken up while there was a limit. takenUp has those yet to be added.
+	requests offered
+	takenUp  atomic.Int64
 	// dwindledAt is when a lasting overload became a trickle.
 	dwindledAt time.Time
 
@@ -420,6 +423,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 		g.woke = time.Now()
 	}
 	g.starved.Store(g.lags.add(lag, time.Now()) > targetLag)
+	g.countRequestsLocked()
 	g.rationLocked(lag)
 	again := g.lagging
 	g.lagging = lag > targetLag || g.drainingLocked()

@@ -32,11 +32,14 @@ func TestOnlyLatenessThatLastsIsStarvation(t *testing.T) {
 	})
 }
 
-// starvedGate has been late for some seconds.
+// starvedGate has been late for some seconds, at a box that gets 100 requests a second.
 func starvedGate() *Gate {
 	g := &Gate{Clock: new(stoppedClock), Trickle: Trickle}
 	for range 20 {
 		time.Sleep(3 * targetLag)
+		for range 30 {
+			g.TakeUp()
+		}
 		g.Adjust(3 * targetLag)
 	}
 	return g
@@ -58,6 +61,7 @@ func TestAStarvedBoxHasFewReadsUnderWayAndRefusesTheRest(t *testing.T) {
 				var most int64
 				for range 3000 {
 					g.Adjust(pause)
+					g.TakeUp()
 					unanswered.Add(1)
 					go func() {
 						defer unanswered.Add(-1)
@@ -86,6 +90,7 @@ func TestAStarvedBoxRefusesReadsOnlyWhileTheyQueueAheadOfItsGate(t *testing.T) {
 			before := g.Shed()
 			for range 200 {
 				g.Adjust(3 * targetLag)
+				g.TakeUp()
 				if g.Enter(context.WithValue(t.Context(), Unread{}, unread), 10_000) == nil {
 					time.AfterFunc(time.Second/2, g.Leave)
 				}

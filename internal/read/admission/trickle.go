@@ -22,8 +22,9 @@ const (
 	// At a starved box starvedPlaces reads may be under way, and starvedWaiting more may queue.
 	starvedPlaces  = 64
 	starvedWaiting = 64
-	// Under fewReads first tries a second, the ledger and upkeep are nearly all of the load. Those
-	// reads may be any late, and have fewReadsPlaces, most of which go to their own retries.
+	// Under fewRequests a second of any kind, or fewReads first tries at the gate, the ledger and upkeep
+	// are most of the load. Those reads may be any late, and have fewReadsPlaces.
+	fewRequests    = 60
 	fewReads       = 16
 	fewReadsPlaces = 160
 	// clientSilence is how long a client waits for a sign before it asks another box too.
@@ -51,13 +52,24 @@ func (o *offered) perSecond(now time.Time) float64 {
 
 func (g *Gate) isTrickleLocked() bool { return g.offered.perSecond(time.Now()) < g.Trickle }
 
-func (g *Gate) areReadsFewLocked() bool { return g.firstTries.perSecond(time.Now()) < fewReads }
+func (g *Gate) areReadsFewLocked() bool {
+	now := time.Now()
+	firstTries := g.firstTries.perSecond(now)
+	return firstTries < fewReads || max(firstTries, g.requests.perSecond(now)) < fewRequests
+}
+
+// countRequestsLocked adds those that have been taken up since the last Adjust. Hits are among them, which pass no gate.
+func (g *Gate) countRequestsLocked() {
+	now := time.Now()
+	reads := g.requests.perSecond(now)*offeredMemory.Seconds() + float64(g.takenUp.Swap(0))
+	g.requests = offered{reads: min(reads, 2*fewRequests*offeredMemory.Seconds()), at: now}
+}
 
 // noteOfferedLocked counts a read that has come to a gate that has a limit.
 func (g *Gate) noteOfferedLocked(ctx context.Context, bytes int64) {
 	now := time.Now()
 	g.offered.add(bytes, now)
-	if api.TryOf(ctx) == 1 && g.firstTries.perSecond(now) < 2*fewReads { // so a flood is soon forgotten
+	if api.TryOf(ctx) == 1 && g.firstTries.perSecond(now) < 2*fewRequests { // so a flood is soon forgotten
 		g.firstTries.add(0, now)
 	}
 }
