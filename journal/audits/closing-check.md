@@ -45,7 +45,7 @@ Stronger are: a floor for each part of a large version, releases of any size, HT
 It has six new rules, each with planted violations: `parts`, `large-release`, `expected`, `filled`, `http3` and `restored`. The older rules now judge a large version part by part,
 and judge tiles and HTTP/3 like any other request. Its test of imports allows quic-go, since the standard library has no HTTP/3 client.
 
-Eight changes make it blame less. Each followed an early run. A second reader found the first five fair, once `command` had been narrowed. The last three had none.
+Nine changes make it blame less. Each followed an early run. A second reader found the first five fair, once `command` had been narrowed. The last four had none.
 
 | rule | change | why |
 | --- | --- | --- |
@@ -57,6 +57,7 @@ Eight changes make it blame less. Each followed an early run. A second reader fo
 | `kept`, `floor` | Of a tile's several uploads, only those that last to the end are versions. | A deploy staged files again, and then did not need them. Their version's own upload had its floor. |
 | `caught-up` | The stale answers of a box that is refilling its disk don't show its position. | It may answer by excerpts, as one may after a heal. |
 | `recovers`, `http3` | No client uses HTTP/3 at a box with a wrong clock. | The check skews only the process's clock, so by the kernel's stamps each datagram seemed hours old, and puts were refused as abandoned. |
+| `unspliced` | A second version with the same bytes calls for no 412. | The reference says "other bytes". A deploy had sent a tile again, since it was below its floor. |
 
 `adopted` allows a broken large upload's parts in `lost+found`, and `settled` those of an unfinished multipart one, as the documents do.
 

@@ -43,7 +43,9 @@ func (j *judge) judgeRange(op *Op) {
 	}
 	versions := j.versions[op.Name]
 	mayBeDue := !strings.HasPrefix(op.Name, unpinnedBucket+"/") && len(versions) > 1 && versions[1].began() <= op.T1
-	isDue := mayBeDue && (op.Version > versions[0].number || versions[1].acked < op.T0 && !op.Stale)
+	// A deploy may give the same bytes a second version.
+	other := slices.IndexFunc(versions, func(v *version) bool { return v != versions[0] && (v.content == 0 || v.content != versions[0].content) })
+	isDue := mayBeDue && other >= 0 && (op.Version >= versions[other].number || versions[other].acked < op.T0 && !op.Stale)
 	if op.hasBytes() && !j.holds("unspliced", !isDue) {
 		j.fail("unspliced", broken, op, "the range may have been meant for another version")
 	} else if op.Status == 412 && !j.holds("unspliced", mayBeDue) {
