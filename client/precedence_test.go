@@ -35,6 +35,10 @@ func (b busyBox) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else if r.Method == http.MethodGet {
 		sleepUntil(r.Context(), time.Now().Add(downloadTime))
 	}
+	if r.Method == http.MethodPut {
+		answer.WriteHeader(http.StatusCreated)
+		answer.WriteString("{}")
+	}
 	if err := r.Context().Err(); err != nil {
 		return nil, err
 	}
@@ -97,4 +101,27 @@ func TestAnOvertakenGetThatIsThenRefusedHoldsUpNoWatch(t *testing.T) {
 			t.Errorf("the watch has got to version %d of 9", seen)
 		}
 	})
+}
+
+func TestAGetEndsThoughItsClientKeepsPublishingThatName(t *testing.T) {
+	var got error
+	synctest.Test(t, func(t *testing.T) {
+		box := &http.Client{Transport: busyBox{began: time.Now()}}
+		publisher, err := New(Config{Boxes: []string{"http://box"}, Token: "token", HTTP: box, Patience: time.Minute, NoDiscovery: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			for ctx := t.Context(); ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(time.Second)) {
+				if _, err := publisher.Put(ctx, "b/k", nil, 0, PutOptions{}); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		}()
+		_, _, got = publisher.Get(t.Context(), "b/k", ReadOptions{})
+	})
+	if !errors.Is(got, errOvertaken) { // this module can't import knownbug
+		t.Fatalf("the known bug is gone, or there is another: %v", got)
+	}
+	t.Skipf("known bug: go-get-is-starved-by-its-own-puts: %v", got)
 }
