@@ -17,7 +17,7 @@ S3's ranges could not fall back, since nothing could vouch for a whole large ver
 It asks the site, then one holder of each part, preferring those it has chosen already, and only then everyone. What is left is sought singly, by the usual rules, so
 only those conclude that a part is out of reach. All this runs beside the first fetch. A part that was found counts as a sign for 8 s.
 
-The cost was not measured. Each read now looks up every part that it needs, and so does each S3 range of a name that has an older version.
+The cost was not measured. Each read now looks up every part that it needs.
 A box with no sign of the holders waits for its slowest question before the first byte, and in a large network may dial one box for each part.
 
 ## A late box
@@ -28,5 +28,9 @@ as other news is, so a cut and a restart take none back. A page carries its vers
 
 ## Tests that changed
 
-One expected S3's ranges to be refused or to come from the newest version, and now expects all from the older one. Two were about the 64 parts.
-So an unsigned download with no `If-Match` can now join two large versions if a cut begins or ends during it, as it could two small ones. It used to be refused. A signed one gets 412.
+Two were about the 64 parts.
+
+## What was undone
+
+For a time S3's ranges fell back to an older version unless every part was in reach. [An independent check](audits/the-last-mends.md) then saw an unsigned download get the new version's bytes before a cut, and the
+older one's after it, all with 206. Such a tool checks nothing, and a large download lasts minutes. A refusal is better, so those ranges again get no stand-in, and each makes sure only of its own parts.

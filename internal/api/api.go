@@ -54,7 +54,7 @@ type Query struct {
 	// excerpt counts only if they are unchanged.
 	RestsOn []object.Name
 	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
-	// are of one version. An older version then stands in for all of the newest, or for none of it.
+	// are of one version. An older version then stands in for all of the newest, or for none of it. For a large version none does.
 	OnePartOfMany bool
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool

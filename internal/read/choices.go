@@ -45,19 +45,15 @@ type choice struct {
 	found bool
 	// later is what follows needs, in a large version.
 	later laterParts
-	// mustReach is the span of a large version that must be in reach besides, or is empty. isWhole is set if that is all of it, for OnePartOfMany.
-	mustReach object.Span
-	isWhole   bool
 }
 
 // fill makes c the choice of one way to one version, if there is such a variant. Records are large, and every
 // connection keeps the stack that a hit needs, so they go by pointer here.
 func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole bool) (ok bool) {
 	if rec.IsLarge() && w.stored == object.Plain {
-		return !w.decoded && s.fillLarge(c, q, rec, whole)
+		return !w.decoded && s.fillLarge(c, q, rec)
 	}
 	c.later = laterParts{}
-	c.mustReach = object.Span{}
 	switch stored := rec.Variant(w.stored); stored {
 	case 0:
 		return false
@@ -137,6 +133,9 @@ func (s *seeker) choices(q api.Query, newest object.Record) iter.Seq[choice] {
 		}
 		whole := s.goesByWhole(&q, &newest)
 		for rec := range version.Candidates(bounds(q), s.known, newest) {
+			if whole && rec.IsLarge() {
+				break // its download may outlast the start or the end of a cut, so it neither stands in, nor is stood in for
+			}
 			if !yieldWays(rec, whole) {
 				return
 			}

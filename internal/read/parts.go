@@ -79,10 +79,7 @@ func (s *seeker) partRecordsOf(rec *object.Record, span object.Span) (_ *partRec
 
 // learnParts has a late box ask for the records that a read of a large version needs, and reports whether it has them all.
 func (s *seeker) learnParts(ctx context.Context, q *api.Query, rec *object.Record, limit time.Duration) (hasAll bool) {
-	span := object.Span{Length: rec.Size}
-	if !q.OnePartOfMany {
-		_, span = s.spansOfLarge(q, rec)
-	}
+	_, span := s.spansOfLarge(q, rec)
 	_ = s.within(ctx, s.began, limit, func(ctx context.Context) error { // what has come is the answer
 		for _, page := range rec.Manifest.PagesBeyond(s.Catalog.Position(), span) {
 			s.Catalog.AskForParts(ctx, rec, page)
@@ -132,31 +129,17 @@ func (s *seeker) spansOfLarge(q *api.Query, rec *object.Record) (sent, needed ob
 }
 
 // fillLarge is fill for a large version's plain bytes.
-func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record, whole bool) (ok bool) {
+func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record) (ok bool) {
 	c.way = way{}
 	c.version = rec.Version
-	c.isWhole = whole
 	c.later = laterParts{manifest: rec.Manifest}
 	c.span, c.later.span = s.spansOfLarge(q, rec)
-	c.mustReach = c.later.span
-	if whole {
-		c.mustReach = object.Span{Length: rec.Size}
-	}
-	c.later.known, ok = s.partRecordsOf(rec, c.mustReach)
+	c.later.known, ok = s.partRecordsOf(rec, c.later.span)
 	if !ok {
 		return false
 	}
 	c.needs, ok = c.later.take()
-	if !whole {
-		c.mustReach = c.later.span
-	}
 	return ok
-}
-
-// A largeChoice tells the choices of large versions apart.
-type largeChoice struct {
-	version object.Version
-	isWhole bool
 }
 
 // serveParts is serve for a choice that needs more than its first part. It makes sure of the others while it fetches the first bytes.
@@ -177,7 +160,7 @@ func (s *seeker) serveParts(ctx context.Context, q *api.Query, a *api.Answer, c 
 	}
 	err = <-confirmed
 	if isMiss(err) && !isStall(err) { // or the next search would find the first part, and choose this again
-		s.broken = append(s.broken, largeChoice{version: c.version, isWhole: c.isWhole})
+		s.broken = append(s.broken, c.version)
 	}
 	if err != nil {
 		discard(a)
@@ -187,7 +170,7 @@ func (s *seeker) serveParts(ctx context.Context, q *api.Query, a *api.Answer, c 
 
 // doubtfulParts lists those that the box lacks, unless it has no reason to suspect a cut, and has lately had a sign of their holders.
 func (s *seeker) doubtfulParts(c *choice, fresh bool) (doubtful []locate.Want, _ error) {
-	for version, span := range c.later.manifest.Cut(c.mustReach) {
+	for version, span := range c.later.manifest.Cut(c.later.span) {
 		want, ok := c.later.known.want(version, span)
 		if !ok {
 			return nil, locate.ErrUnreachable

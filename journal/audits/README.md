@@ -31,3 +31,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [stagings-and-large-versions](stagings-and-large-versions.md): parts whose holders die before the commit, origins that never end, and random histories of releases
 - [http3-late-boxes-and-rations](http3-late-boxes-and-rations.md): early data, slow riders at a stop, crowded late boxes, real loans, and the tests that changed since `321bb46c`
 - [the-fleet](the-fleet.md): upgrades that crash late or wait for ever, expiry with wrong clocks, a clean stop at a floating address, and four changed tests
+- [the-last-mends](the-last-mends.md): a download that joined two large versions, two mends that undid each other, and the tests that changed since `c1f9dc90`

@@ -84,13 +84,13 @@ func TestALargeVersionIsNotBegunIfALaterPartIsKnownToBeBehindACut(t *testing.T) 
 		older := r.publish("films/match", 500_000, "a0")
 		whole := r.publishLarge("films/match", partPlan{200_000, "a0"}, partPlan{200_000, "c0"})
 		r.world.IsolateSites("c")
-		if got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000)}); err != nil || !bytes.Equal(got, whole[10:100_010]) {
-			r.t.Errorf("a range that is in reach: %v", err)
+		behindCut := api.Query{Name: "films/match", Span: only(300_000, 10), OnePartOfMany: true}
+		if _, err := r.readAll("a1", behindCut); err == nil {
+			r.t.Error("one range of a download was given an older version's bytes")
 		}
-		for _, offset := range []int64{300_000, 10} {
-			if o := r.try("a1", api.Query{Name: "films/match", Span: only(offset, 10), OnePartOfMany: true}); o.err != nil || o.Record.Version != older.Version {
-				r.t.Errorf("a download's range at %d: version %d and %v, want all from the older one", offset, o.Record.Version, o.err)
-			}
+		got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000), OnePartOfMany: true})
+		if err != nil || !bytes.Equal(got, whole[10:100_010]) {
+			r.t.Errorf("a range that is in reach: %v", err)
 		}
 		answer, err := r.boxes["a1"].Reader.Open(context.Background(), api.Query{Name: "films/match"})
 		defer (&api.Stream{Answer: answer}).Close()
@@ -176,27 +176,28 @@ func TestMakingSureOfAThousandPartsTakesAFewQuestions(t *testing.T) {
 	})
 }
 
-func TestADownloadsRangesAllComeFromTheNewestLargeVersionThatIsWholeOrElseTheNewest(t *testing.T) {
+func TestADownloadOfALargeVersionThatACutInterruptsGetsNoOlderOnesBytes(t *testing.T) {
 	scenario(t, threeSites, func(r *rig) {
-		oldest := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b0"})
-		r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "c0"}, partPlan{1, "a0"})
-		newest := r.publishLarge("films/match", partPlan{100, "c0"}, partPlan{100, "a0"}, partPlan{2, "a0"})
+		r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b0"}, partPlan{100, "a0"})
+		newest := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "c0"}, partPlan{99, "a0"})
+		isOfNewest := func(offset int64) (bool, error) {
+			got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(offset, 10), OnePartOfMany: true})
+			return bytes.Equal(got, newest[offset:offset+10]), err
+		}
+		if is, err := isOfNewest(0); !is {
+			r.t.Errorf("the first range is not the newest version's: %v", err)
+		}
 		r.world.IsolateSites("c")
-		head := r.try("a1", api.Query{Name: "films/match", Peek: true, OnePartOfMany: true})
-		if head.err != nil || head.Record.Size != int64(len(oldest)) || !head.Stale {
-			r.t.Errorf("HEAD gives %d bytes, and %v", head.Record.Size, head.err)
-		}
-		firstRange := api.Query{Name: "films/match", Span: only(10, 10), OnePartOfMany: true}
-		if got, err := r.readAll("a1", firstRange); err != nil || !bytes.Equal(got, oldest[10:20]) {
-			r.t.Errorf("the first range is not the oldest version's: %v", err)
-		}
-		r.world.IsolateSites("b")
 		time.Sleep(version.VisibleIn)
-		if got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(110, 10), OnePartOfMany: true}); err != nil || !bytes.Equal(got, newest[110:120]) {
-			r.t.Errorf("with none whole, a range that is in reach is not the newest version's: %v", err)
+		if _, err := isOfNewest(110); err == nil {
+			r.t.Error("a range that is behind the cut was answered")
 		}
-		if _, err := r.readAll("a1", firstRange); err == nil {
-			r.t.Error("with none whole, a range came from an older version")
+		if is, err := isOfNewest(210); !is {
+			r.t.Errorf("a range that is in reach is not the newest version's: %v", err)
+		}
+		head := r.try("a1", api.Query{Name: "films/match", Peek: true, OnePartOfMany: true})
+		if head.err != nil || head.Record.Size != int64(len(newest)) {
+			r.t.Errorf("HEAD gives %d bytes, and %v", head.Record.Size, head.err)
 		}
 	})
 }
