@@ -33,7 +33,7 @@ A trusted box whose own certificate has a riders' name beside the publishers' wa
 | --- | --- |
 | `TestAGetEndsThoughItsClientKeepsHearingOfNewerVersions` | Weaker. A real watch is held back by the mend, but `Remember` also stood for a write, which is not. A second test now has that. |
 | `TestALargeVersionIsNotBegunIfALaterPartIsKnownToBeBehindACut` | Its expectation had been reversed, and is restored. |
-| `TestABoxThatIsLateForAnotherReasonRefusesNoneOfAFewReads`, `TestRefusalsEndWhenAFloodDwindlesThoughTheBoxStaysLate` | Looser: 10 reads a second, and not 50. At 50 such a box now refuses some. |
+| `TestABoxThatIsLateForAnotherReasonRefusesNoneOfAFewReads`, `TestRefusalsEndWhenAFloodDwindlesThoughTheBoxStaysLate` | They had been loosened from 50 reads a second to 10. Their author then mended the product, and they have 50 again. |
 | `TestTheRidersCertificateIsReplacedEverywhereWithNoRestart` | As strict, but its trusted box no longer has the riders' name, which is now refused. |
 | `TestAFailedWriteCostsNoCopyIfTheDiskIsMended` | It had dropped the check that what was not written doesn't count. That is back, for expectations. |
 | `TestTheBudgetShrinksToTheFileSystemAndGrowsBack` | Demand copies now have 3 s more, by design. The end is as before. |
