@@ -346,3 +346,53 @@ These runs were for diagnosis, and replace no result above.
 
 It was as slow in 0.2.0, whose ledger took 17 entries a second for the 14 minutes that it was watched. This build's took about 19. In both, [one name's writes go one at a time](bugs/one-names-writes-go-one-at-a-time.md).
 Letting the deletion of a deleted name pass its fence would speed the test up. It was not built, since such a write would then replace a version that was committed after its client had left.
+
+## With format 6
+
+The runs shared a machine of 32 cores and one disk with much else. No byte was wrong or lost, no client went backwards, and no read got an older version than was due.
+
+### First runs
+
+The whole check ran on stream links at `a594a6b6`, with `-seed 463609`, on six cores, in three parts. The floods ran at `139eaf15`. The strangers' 24 attacks over TCP were left out.
+
+| part | passed | failed | violations | reads |
+| --- | --: | --: | --: | --: |
+| scenarios and soaks, `-parallel 6`, in 54 minutes | 62 | 5 | 67 | 4,143,967 |
+| the forgotten disks, in 46 minutes | 1 | 0 | 0 | 831,153 |
+| the floods and the other strangers, beside the soaks; and then the busy soak alone, at `203d069c` | 11 | 3 | 0 | 44,044 |
+
+| failed | cause | whose fault |
+| --- | --- | --- |
+| `TestCopiesThatWereMadeWithNoLeader…/small` | [A dead box in each of most sites passed for a cut](bugs/dead-boxes-in-most-sites-pass-for-a-cut.md), and a last copy waited. | the product's |
+| `TestTheLeadLeavesABoxWhoseCable…` | [One spoilt rehearsal cost 30 s](bugs/one-spoilt-rehearsal-costs-30-s.md). | the product's |
+| `TestSoakOverHTTP3`, by 7 violations | [Reads were aged by two clocks](bugs/http3-reads-are-aged-by-two-clocks.md), which differ only in the lab. | the lab's, but mended in the product |
+| the same, by 59 | A box was started while its killed process still had the lock, and so never ran. The harness took a dead first thread for a dead process, and its check of the port was void for `https`. | the lab's |
+| `TestALongTheft` | The thief never drew a copy to itself, so the test could not pass. Since `d5f91e0e` it had announced every copyset, and no copy moves to a site that seems to have one. It now keeps that one announcement from the rover. | the lab's |
+| `TestSoak/2_4x2`, by one `dipless` | A box was killed as it replaced a rotten copy, and its next start mended the file in place from the log of small copies. The change log saw no name change, and so counted two copies where the looks had hashed three. A spoilt copy now counts again once a look has found it intact. | the lab's |
+| Four of six attacks over HTTP/3, and the strangers' tests of a starved box and a larger one | Riders timed out, beside six soaks on the same six cores. All passed in a run for diagnosis, with the cores to themselves. | want of CPU |
+
+Each change to a test was read by an independent check, which found it as strict.
+
+The other links had chosen tests, with `-storms 1`, two to four at a time. Lossy links are `-packets stock -loss-pct 0.5 -jitter 5ms`, and NAT is `-packets tuned -nat 0.5`.
+
+| links | build | seed | tests | passed | failed |
+| --- | --- | --- | --- | --: | --- |
+| NAT | `a594a6b6` | 325100 | those that are new with format 6 | 14 | Three wanted trusted boxes in sites that were behind NAT. With twice the sites there, they passed at `139eaf15`. |
+| lossy | `139eaf15` | 731877 | the same, and the slow box, [which is now found](bugs/slow-box-is-missed-behind-an-uneven-uplink.md) | 18 | The copies that were made with no leader, as above. |
+| streams | `0802ab7f` | 552901 | cuts, packs and three soaks, with `-storms 2` | 10 | none |
+| NAT | `203d069c` | 418207 | thieves, kills, rot, lost disks and three soaks | 18 | none |
+| lossy | `203d069c` | 731877 | much the same | 19 | none |
+
+A network needs about half a core on any of the links. The disk runs short first: four lossy networks left six cores a quarter busy, and over half of the time waiting for it.
+
+### Five changes that had had no second reader
+
+Each was read, and tried on real boxes. The scenes for the first, third and fourth were written for this, and not kept. No fault was found.
+
+| change | tried | result |
+| --- | --- | --- |
+| A large version's short parts are saved again before its commit. | An upload of 23 parts was held just before its end. Then two boxes were killed or paused, one was wiped, all in other sites were restarted, or another site or its own was cut off. Each was done twice, under load, on streams and behind NAT. | All 24 were acknowledged, on streams within 9.1 s. The judge found every part on its floor. |
+| The frames of the log of small copies. | `lab/powerloss`, three times. It draws its own moments. | Nine power cuts of all boxes and nine of one lost nothing. Each of the former took plain files, of 5 to 108 versions. |
+| A publish is proposed again at a change of seats. | Nine boxes published while three voters in turn were killed or paused, and replaced. One run, on streams. | None of 1,455 was refused at a running box, and the slowest took 1.04 s. |
+| The roll call dials few boxes. | Seven of 30 idle boxes died, with four warm peers each, among them all three holders of a version. One run, on streams. | Every floor was whole in 46 s. |
+| `corrupt` in `lab/faults` reads only a part's range. | By reading. | It is as strict. Any other file is read whole, as before, and the range is all of the part that has rotted. |
