@@ -49,7 +49,7 @@ We had suspected slow learning. At the full rate the forecast errs, if at all, o
 
 The rows with hops, and the full rate's with no hint, were taken without the fading of the opening allowance.
 
-**This is a trade.** The model's tail is 8% worse at the full rate, and a fifth worse at a tenth of it, for 13 to 19% fewer bytes and 6 to 13% fewer messages. It pays only where waste is in the readers' way, as it was in the real runs.
+**This is a trade.** Before the third change, below, the model's tail is 8% worse at the full rate, and a fifth worse at a tenth of it, for 13 to 19% fewer bytes and 6 to 13% fewer messages. It pays only where waste is in the readers' way, as it was in the real runs.
 **At a tenth of the reads no price has half read:** even the next version of a page is read only 35 to 44% of the time, since the network publishes as often as a station reads.
 
 On small networks only the first change applies. Cells are tail / bytes.
@@ -82,6 +82,44 @@ With fewer guesses, 4.7% of the full rate's reads left their site. That is past 
 
 It takes a tenth off the tails of `fair` and `rush`, and adds up to 4% to the bytes. At 8% a cold `longtail` pays a tenth more for nothing. CI's growth check has 1.30, where 1.5 fails.
 Looking four times as far ahead also sent only 3.4% out at the full rate, but then 46% were read.
+
+## Real processes
+
+A `target` of 72 boxes in 22 sites, with 12,000 objects, 20 reads a second at each box, 20 publishes and no faults, for 90 s on six cores and stream links. Each box kept eight connections, so far requests were relayed.
+The builds differ only in the three changes, and took turns. The lab's player was over 2 ms late in every run, so the waits are rough.
+
+| | before, two runs | after, three runs |
+| --- | --- | --- |
+| MB ahead | 1,133, 1,149 | 547, 525, 491 |
+| read | 18%, 18% | 26%, 26%, 28% |
+| `sibling`: MB, and read | 209, 211; 11%, 10% | 16, 17, 13; 24%, 21%, 27% |
+| MB between sites | 2,723, 2,752 | 2,236, 2,297, 2,229 |
+| thousands of requests for chunks | 291, 294 | 247, 247, 249 |
+| refusals of chunks | 6,148, 6,204 | 701, 943, 812 |
+| % of reads that left the site | 5.7, 5.7 | 6.9, 7.4, 7.8 |
+| the boxes' CPU, s | 141, 145 | 135, 144, 149 |
+| p99, ms | 103, 105 | 103, 267, 9,681 |
+| the lab's links late at p99, ms | 0.9, 2.2 | 0.9, 15, 46 |
+
+**No gain in the p99 or in CPU was shown.** Only the first pair can be compared. The third run shared its cores with other tests, and 435 reads failed in it, all but one of versions whose publish had not ended.
+The lab was late in the second too, for a reason that was not found. A third run of the old build was stopped. `listing` still had only 6 or 7% of its bytes read.
+
+**Refusals fell about sevenfold with no change to the read path.** The likely reason is that every site had guessed at a new name at the same moment, and a guess of several chunks is pointed elsewhere once two sites have it.
+The next version of a name is still guessed at by many sites at once, so among 500 some refusals will remain.
+
+On 59 sites of one or two boxes, one pair with the first two changes had a p99 of 99 and 100 ms, 1,848 and 1,674 MB, and 14% and 17% read. Such sites dial rather than relay, which the price does not count.
+
+## Crowds, swings and dissolves
+
+These ran once on the final rules, with no promise broken and no read failed. The lab called itself a bottleneck in each. Figures in brackets are one run of 0.3.0's on the same cores.
+
+| | |
+| --- | --- |
+| 200 KB, rewritten each second, at 10 Mbit/s: the crowd's p99, and other reads', ms | 481 (446); 137 (149) |
+| 50 MB at 100 Mbit/s: copies into the median site, and the slowest last byte, s | 1.16; 4.5 |
+| the same at 20 Mbit/s, and other reads' p99, ms | 1.07 (1.16); 27.6 (27.6); 107 (125) |
+| bytes moved over those served, as demand swings each 1, 4 and 10 s | 0.42, 0.29, 0.19, where an LRU moves 0.41, 0.37, 0.15 |
+| copies dissolved among pauses and cuts | 10,056, and no version fell below its floor |
 
 ## What failed
 
