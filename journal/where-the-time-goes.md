@@ -165,6 +165,7 @@ No machine has yet carried sixteen of this round's boxes at their full load. So:
 | in the whole run, with a box and a copy in reach | **0.82%** | | 0.0008% |
 | an ordinary box in the warmup: messages a second, and share of a core | 377, 15% | 512, 17% | |
 | the largest box, MB | **520** | | 163 |
+| the live p99 when calm, ms | **failed** | | [39](runs/400-68fb47c8.svg) |
 
 So the worse figures than `68fb47c8`'s are at least partly the machines'. The lab's rule for a collapse counts tries, which this round's refusals cut short, so the failed reads are the fairer comparison.
 
@@ -181,3 +182,72 @@ So it would show robbed machines saturating, which the 400 have shown for a twen
 
 1. **Do 4,000 boxes with few readers break no promise, once starved boxes keep their goodput and less is guessed?** It takes 128 machines, since 108 saturated.
 2. If they stay up: **how much more does a box cost at its full load among hundreds of sites than among 59?** That says how many machines the whole target needs. The same machines hold half of it: 2,000 boxes, with all of its objects and publishes.
+
+## The fifth table: 4,000 boxes of `b9c5dd83`, with few readers
+
+**They stayed up, and no machine stayed saturated. But 0.8% of reads failed, and promise 4 was broken 100,521 times.** It is one run, on 128 machines that lost 16% of their time, for 263 core-hours.
+[Its output](runs/4000-b9c5dd83.txt) has more. `7ba041e7` had 108 machines, so the gains in failures and waits are partly the machines'.
+
+| | `7ba041e7` | `b9c5dd83` | aim |
+| --- | --: | --: | --: |
+| reads that failed with a box and a copy in reach | 4.4% | **0.80%** | 0.01% |
+| the same, before any box is starved | | about 0.25% | |
+| the live p99 when calm, ms | failed | **231** | 25 |
+| at the sites that are never starved, while others are | | **5,964** | twice calm |
+| an ordinary box when calm: messages a second | 131 | **81** | 60 |
+| handshakes | 1.7 | **0.26** | 0.2 |
+| share of a core | 6.7% | **5.4%** | 3% |
+| the largest box, MB | 430 | **273** | 150 |
+| GB fetched ahead, and the share read | 87, 20% | 21, **31%** | half |
+| **reads that left their site when calm** | 15% | **28%** | |
+| the preload, s | 395 | 150 | |
+
+**Guessing less has a price.** A quarter of the bytes are fetched ahead, and twice as many reads leave their site. Both shares are far over 1%, so the p99 is a far read's either way, but the typical rider waits longer.
+**The wrong guess was that fewer messages would cut a box's CPU as much.** Messages fell by 38%, and CPU by 19%.
+
+| a calm read, by its machine's theft in those seconds: median and p99, ms | from the box | the site | another site | all: p99 |
+| --- | --: | --: | --: | --: |
+| under 5% | 1, 3 | 4, 29 | 25, 257 | 126 |
+| 20 to 40% | 1, 69 | 9, 143 | 37, 306 | 195 |
+| over 40% | 4, 1,270 | 24, 1,240 | 72, 3,199 | 1,832 |
+
+Those are one read in forty, of the reads that succeeded. Even where nothing is stolen the p99 is five times the aim.
+
+**Starved sites did worse than among 2,000.** Three quarters of the failures were in the starved minute, where over a third of those boxes' reads failed, against an eighth. A box needs 5.4% of a core and is given 5%.
+About twenty sites failed over 60%, most of them on machines that were not robbed. So [the bounds at a starved box](a-starved-box.md) did not stop them tipping, and may have made it worse at this rate, as may the far reads. That was not told apart.
+
+## The sixth table: two prices, at the full load
+
+The 28% asked for a comparison, which was not written down beforehand. The same machines played four networks of 400 boxes at once, on 32 machines each, for 239 core-hours.
+Two had `86e73020` as built, and two had it with waste counted once, and `reachableShare` at its former 4%. All lost 15 to 18% of their time. [The outputs](runs/400-86e73020.txt) have more.
+
+| | as built | the former price |
+| --- | --- | --- |
+| the calm p99, ms | 205, 328 | 258, 426 |
+| reads that left their site when calm | 1.4, 1.4% | 1.5, 1.5% |
+| an ordinary box: messages a second | 257, 262 | 272, 264 |
+| GB fetched ahead, and the share read | 58, 57; 47, 48% | 55, 54; 46, 47% |
+| reads that failed with a box and a copy in reach | 0.016, 0.31% | 0.31, 0.19% |
+| the largest box, MB | 242, 262 | 274, 234 |
+
+The two don't differ by more than their runs do, so the price stays as built. This says little of 4,000 with few readers, where far more routes are relayed.
+Both fetch 40% less ahead than `c1f9dc90` did, which leaves the deleted hint for siblings as the likely cause. All four broke promise 4, and no other.
+
+## The seventh table: half of the target, with `c0e78658`
+
+**2,000 boxes served 103 million reads, 200,000 a second, through every fault, and stayed up. 0.93% failed, and promise 4 was broken 806,208 times.** It is one run on the same 128 machines, which lost 14% of their time, for 259 core-hours.
+[Its output](runs/2000-c0e78658.txt) has more, and [SCALE.md](../docs/SCALE.md) the aims.
+
+| a calm read, by its machine's theft in those seconds: median and p99, ms | share | from the box | the site | another site | all: p99 |
+| --- | --: | --: | --: | --: | --: |
+| under 5% | 44% | 1, 23 | 5, 106 | 46, 383 | 82 |
+| 5 to 20% | 33% | 1, 96 | 7, 248 | 52, 708 | 193 |
+| 20 to 40% | 16% | 3, 1,440 | 15, 1,248 | 87, 2,577 | 1,361 |
+| over 40% | 7% | 25, 10,604 | 77, 4,968 | 310, 16,832 | 8,178 |
+
+Those are one read in 150, of the reads that succeeded. Two machines that lost up to 63 and 70% of their time had a third of all the failed reads, and most refusals came while a machine was losing half or more.
+One machine's disk stalled again and again. A box there still had 40 KB above its floor as the clock started, which the lab counts as a violation. The largest box reached 1,030 MB, on a machine whose records were too large to fetch, so that is not traced.
+
+**The wrong guess was that a box would cost more among hundreds of sites.** When calm it took 13.7% of a core, just as among 400, and the machines were 60% busy where the plan had said 125%.
+The run took 825 s from its start to its verdict. So the whole target would probably have fitted on 250 machines, and in the time that could be paid for, and the reasons above for expecting otherwise were wrong.
+It would probably have missed its aims as this did. By then 154 core-hours were left.
