@@ -51,3 +51,19 @@ So each package was repeated, on many threads and a real disk: on two threads an
 | `TestABoxWhoseVolumeIsAway…`: it made `data/log` | 1 of 2, on a busy machine | The product. The box's own log was saved by its path, 5 s after a line, and so into the folder that stood in for the volume. A quick run ended before that. | It checks its anchor first, as the other files do. A new test needs no wait to see it. |
 
 For the first two, the first guesses were wrong: that the receipt's entry was late, and that a beat followed its batch in an answer of its own. Each "fix" changed nothing, and a trace then showed the cause.
+
+## Before format 6's release
+
+Each step but `attacks` ran once, on cores that were shared with other work at a load of 100 to 370. New and changed unit tests ran 20 times under `-race`, and none failed.
+Those of the catalogue ran fewer times and those of sessions twice, for want of time: their seeds are fixed. The changed scenarios ran three to seven times. Three older things failed:
+
+| what failed | cause | change |
+| --- | --- | --- |
+| `TestAStolenOrdinaryBoxCanNeither…`, 1 of 2: its first call got "box is unreachable", with no reason | The product. When two boxes dial each other at once, one connection is retired. If that came before the calls that waited for it had woken, they found neither a connection nor a dial, and failed. | Such a call dials again. `TestACallThatWaitsForADialOutlives…` failed 20 times of 20 before, and none of 20 after. |
+| `TestWhatRidersHavePulledCounts…`, 1 of 4: a read got no answer | Probably its client's minute ran out, at a load of 250 on 14 cores. The box compresses the page first, and the test takes 7 s of CPU under `-race`. It was not traced further. | None. |
+| `internal/custody/repair` passed its limit of 20 minutes | It needs about 1,250 s of CPU under `-race`, and got less than a core. It passed with a longer limit. | None. |
+
+The first try at repeating the crossed dials found nothing in 800 crossings, since the simulated link's millisecond lets every call wake before a goodbye can come. With no delay it failed at once.
+That the box's test failed in just this way is inferred from the error's text, which has no reason only if no dial has failed.
+
+`lab/e2e/live` fetches hls.js with npm. With no network it needs the package in npm's cache, and `npm_config_prefer_offline=true`.
