@@ -55,11 +55,11 @@ For the first two, the first guesses were wrong: that the receipt's entry was la
 ## Before format 6's release
 
 Each step but `attacks` ran once, on cores that were shared with other work at a load of 100 to 370. New and changed unit tests ran 20 times under `-race`, and none failed.
-Those of the catalogue ran fewer times and those of sessions twice, for want of time: their seeds are fixed. The changed scenarios ran three to seven times. Three older things failed:
+Those of the catalogue ran fewer times and those of sessions twice, for want of time: their seeds are fixed. The changed scenarios ran two to seven times, and the tests with the tag `faults` were not repeated. Three older things failed:
 
 | what failed | cause | change |
 | --- | --- | --- |
-| `TestAStolenOrdinaryBoxCanNeither…`, 1 of 2: its first call got "box is unreachable", with no reason | The product. When two boxes dial each other at once, one connection is retired. If that came before the calls that waited for it had woken, they found neither a connection nor a dial, and failed. | Such a call dials again. `TestACallThatWaitsForADialOutlives…` failed 20 times of 20 before, and none of 20 after. |
+| `TestAStolenOrdinaryBoxCanNeither…`, 1 of 2: its first call to one box got "box is unreachable", with no reason | The product. When two boxes dial each other at once, one connection is retired. If that came before the calls that waited for it had woken, they found neither a connection nor a dial, and failed. | Such a call dials again. `TestACallThatWaitsForADialOutlives…` failed 20 times of 20 before, and none of 20 after. |
 | `TestWhatRidersHavePulledCounts…`, 1 of 4: a read got no answer | Probably its client's minute ran out, at a load of 250 on 14 cores. The box compresses the page first, and the test takes 7 s of CPU under `-race`. It was not traced further. | None. |
 | `internal/custody/repair` passed its limit of 20 minutes | It needs about 1,250 s of CPU under `-race`, and got less than a core. It passed with a longer limit. | None. |
 
