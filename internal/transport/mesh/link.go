@@ -224,14 +224,21 @@ func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, err
 
 // awaitDialLocked returns a link's connection. If there is none yet, it lets go of the lock until the dial has ended.
 func (m *Mesh) awaitDialLocked(ctx context.Context, l *link) (*connection, error) {
-	if l.current == nil && l.dialing != nil {
-		done := l.dialing.done
+	for retired := 0; l.current == nil && l.dialing != nil && ctx.Err() == nil; retired++ {
+		done, failedAt := l.dialing.done, l.failedAt
 		m.mu.Unlock()
 		select {
 		case <-done:
 		case <-ctx.Done():
 		}
 		m.mu.Lock()
+		if !l.failedAt.Equal(failedAt) || retired == maxConnectionsPerBox {
+			break
+		}
+		// The dial has not failed. If its connection is gone already, the other box has retired it for one that it crossed with.
+		if l.current == nil {
+			m.dialLocked(l)
+		}
 	}
 	switch {
 	case ctx.Err() != nil:

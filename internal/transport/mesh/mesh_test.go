@@ -122,6 +122,30 @@ func TestBoxesThatDialEachOtherAtOnceLoseNothingAndKeepOneConnection(t *testing.
 	}
 }
 
+// With no delay on the link, one of the two connections can be retired before the calls that waited for it have woken.
+func TestACallThatWaitsForADialOutlivesAConnectionThatIsRetiredAtOnce(t *testing.T) {
+	for range 20 {
+		scenario(t, func(t *testing.T, w *world) {
+			w.oneWay = func(_, _ roster.Site) time.Duration { return 0 }
+			answer := func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, nil }
+			first := w.enrol("a", "north")
+			second := w.enrol("b", "north")
+			callers := map[roster.Box]*host{"b": w.start(first, answer), "a": w.start(second, answer)}
+			var calls sync.WaitGroup
+			for range 50 {
+				for to, from := range callers {
+					calls.Go(func() {
+						if _, err := from.Call(t.Context(), to, peer.Message{Kind: kindOther}); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+			}
+			calls.Wait()
+		})
+	}
+}
+
 func TestACutIsNoticedAndMendedWithinTwoSecondsOfHealing(t *testing.T) {
 	for length := 3 * time.Second; length < 40*time.Second; length += 1700 * time.Millisecond {
 		scenario(t, func(t *testing.T, w *world) {
