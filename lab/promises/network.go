@@ -138,6 +138,7 @@ func (n *network) supervise(boxes []*box) {
 			died := b.process != nil && !b.alive()
 			if died {
 				b.process = nil
+				b.paused = false
 				b.up.Store(false)
 			}
 			b.mu.Unlock()
