@@ -225,7 +225,8 @@ func (m *Mesh) connection(ctx context.Context, box roster.Box) (*connection, err
 // awaitDialLocked returns a link's connection. If there is none yet, it lets go of the lock until the dial has ended.
 func (m *Mesh) awaitDialLocked(ctx context.Context, l *link) (*connection, error) {
 	for retired := 0; l.current == nil && l.dialing != nil && ctx.Err() == nil; retired++ {
-		done, failedAt := l.dialing.done, l.failedAt
+		done := l.dialing.done
+		failedAt := l.failedAt
 		m.mu.Unlock()
 		select {
 		case <-done:
