@@ -20,8 +20,6 @@ const (
 	// maxHeldInOverload are held while the gate sheds, besides watches, which would only come back.
 	// They are what an overload leaves behind it, and their interim answers are work.
 	maxHeldInOverload = 64
-	// maxHeldIfStarved are held by a box that is short of CPU, and sheds nothing yet.
-	maxHeldIfStarved = 256
 	// maxTurns reads may be trying at once. A heal frees them all together, and they are late
 	// already: the uplink must keep room for the reads that are not.
 	maxTurns = 8
@@ -129,13 +127,7 @@ func (q *heldReads) removeLocked(at int, v verdict) {
 // trimLocked refuses the oldest reads, until the rest are within the queue's bounds.
 func (r *Reader) trimLocked() {
 	q := &r.held
-	most := maxHeld
-	if r.Gate.Shedding() {
-		most = maxHeldInOverload
-	} else if r.Gate.Starved() {
-		most = maxHeldIfStarved
-	}
-	for len(q.reads)-q.watches > most {
+	for r.Gate.Shedding() && len(q.reads)-q.watches > maxHeldInOverload {
 		oldest := slices.IndexFunc(q.reads, func(h *heldRead) bool { return !h.isWatch() })
 		q.removeLocked(oldest, crowdedOut)
 	}

@@ -36,9 +36,6 @@ func (s *setback) Unwrap() error { return s.error }
 
 // hold tries a read until it is answered, its client's patience ends, or the queue has no room.
 func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) error {
-	if api.TryOf(ctx) > 1 {
-		r.retriedAt.Store(new(time.Now()))
-	}
 	if q.Interim != nil {
 		defer r.keepInformed(q.Interim).stop()
 	}
@@ -52,9 +49,6 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 	for pause := leastPause; mayPass(err) && waiting.Err() == nil; {
 		if r.Gate.Shedding() && api.TryOf(ctx) > 1 {
 			break // its first try may still be held at another box
-		}
-		if r.Gate.Starved() && admission.IsShed(err) {
-			break // it has had its wait at the gate, and holding it is work
 		}
 		*answer = api.Answer{}
 		h := &heldRead{began: began, need: r.needOf(q, err, pause)}

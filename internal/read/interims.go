@@ -12,11 +12,6 @@ import (
 const (
 	// interimEvery is half of the second for which a client bears silence.
 	interimEvery = 500 * time.Millisecond
-	// A starved box sends the first after earlyInterim, since the request has lain unread, and the
-	// timer will be late. A client that meets silence gives a site-mate the same work to do.
-	earlyInterim = interimEvery / 5
-	// For matesFailFor after a retry has come, the site-mates are taken to be no better off.
-	matesFailFor = 3 * time.Second
 	// maxBehindInterims are sent while the box is behind with the ledger. After a heal so are its
 	// site-mates, but not for longer than this.
 	maxBehindInterims = 6
@@ -37,18 +32,8 @@ func (r *Reader) keepInformed(client api.Interim) *interims {
 	i := &interims{reader: r, client: client}
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if r.Gate.Starved() {
-		i.timer = r.earlyInterims.AfterFunc(i.send)
-	} else {
-		i.timer = r.interims.AfterFunc(i.send)
-	}
+	i.timer = r.interims.AfterFunc(i.send)
 	return i
-}
-
-// isSiteStarved reports whether the box is starved, and its site-mates' riders are turning to it.
-func (r *Reader) isSiteStarved() bool {
-	at := r.retriedAt.Load()
-	return r.Gate.Starved() && at != nil && time.Since(*at) < matesFailFor
 }
 
 func (i *interims) send() {
@@ -58,7 +43,7 @@ func (i *interims) send() {
 		return
 	}
 	catalog := i.reader.Catalog
-	if !i.reader.isSiteStarved() && catalog.Advertised() > catalog.Position() {
+	if catalog.Advertised() > catalog.Position() {
 		i.behind++
 	} else {
 		i.behind = 0

@@ -98,11 +98,9 @@ type Config struct {
 // A Reader implements api.Reader.
 type Reader struct {
 	Config
-	waiting                 atomic.Int32 // reads that have come to the gate for a step that needsPlace
-	held                    heldReads
-	interims, earlyInterims *sleep.Queue
-	// retriedAt is when a patient read last came that another box had failed, or nil.
-	retriedAt atomic.Pointer[time.Time]
+	waiting  atomic.Int32 // reads that wait for the ledger
+	held     heldReads
+	interims *sleep.Queue
 	// deepSeeks and decoding have an element for each read that is doing so, and decoded counts bytes.
 	deepSeeks, decoding chan struct{}
 	decoded             *semaphore.Weighted
@@ -111,10 +109,9 @@ type Reader struct {
 // New makes a Reader.
 func New(cfg Config) *Reader {
 	return &Reader{
-		Config:        cfg,
-		held:          heldReads{poked: make(chan struct{}, 1)},
-		interims:      sleep.NewQueue(interimEvery),
-		earlyInterims: sleep.NewQueue(earlyInterim),
+		Config:   cfg,
+		held:     heldReads{poked: make(chan struct{}, 1)},
+		interims: sleep.NewQueue(interimEvery),
 
 		deepSeeks: make(chan struct{}, maxDeepSeeks),
 		decoding:  make(chan struct{}, maxDecoding),
@@ -152,7 +149,6 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		e.LagSigns = r.lagSigns(version.LagSigns{Advertised: r.Catalog.Advertised(), Awake: r.Catalog.Awake() - time.Since(began)})
 	}
 	var searched time.Time
-	hasPlace := false
 	choices := seeker{Reader: r, began: began}
 	defer choices.recallScout()
 	for {
@@ -160,18 +156,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			return err
 		}
 		e.LinkPatience = r.Locator.Patience()
-		step := version.Decide(bounds(*q), choices.known, e)
-		if !hasPlace && r.needsPlace(step.Action) {
-			defer r.waiting.Add(-1)
-			var err error
-			ctx, err = r.Gate.EnterToWait(ctx, int(r.waiting.Add(1)))
-			if err != nil {
-				return err
-			}
-			defer r.Gate.Leave()
-			hasPlace = true
-		}
-		switch step.Action {
+		switch step := version.Decide(bounds(*q), choices.known, e); step.Action {
 		case version.Refuse:
 			// The box may have caught up between that judgement and this decision.
 			if !e.Fresh && !hasJudgedAgain && r.Catalog.Position() != judgedAt && r.isFreshNow() {
@@ -209,7 +194,9 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 		case version.Await:
 			r.catchUp(ctx, step, e.TimeLeft())
 		case version.Wait:
-			r.wait(ctx, min(step.Position, r.Catalog.Position()))
+			if err := r.wait(ctx, min(step.Position, r.Catalog.Position())); err != nil {
+				return err
+			}
 			judgedAt = r.Catalog.Position()
 			e.Fresh = r.Catalog.Fresh(ctx)
 			e.LagSigns = r.lagSigns(e.LagSigns)
@@ -223,11 +210,6 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.Search.Ago = time.Since(searched)
 		}
 	}
-}
-
-// needsPlace reports whether a step may take seconds of work, and passes the gate nowhere else.
-func (r *Reader) needsPlace(action version.Action) bool {
-	return action == version.Wait || action == version.Seek && r.Gate.Starved()
 }
 
 // answer takes a step to serve. If that misses, it adds what it has learnt to the evidence.
@@ -322,10 +304,15 @@ func (r *Reader) lagSigns(d version.LagSigns) version.LagSigns {
 	return d
 }
 
-// wait holds a read at a box that is behind. It returns when the ledger
+// wait holds a read at a box that is behind, unless the box is flooded. It returns when the ledger
 // moves, or after a while, since the signs that the box is behind can also just expire.
-func (r *Reader) wait(ctx context.Context, past object.Version) {
-	r.await(ctx, past+1, 2*liveness.Turn+lagTurns*r.Clock.Lag())
+func (r *Reader) wait(ctx context.Context, past object.Version) error {
+	defer r.waiting.Add(-1)
+	if err := r.Gate.MayWait(ctx, int(r.waiting.Add(1))); err != nil {
+		return err
+	}
+	r.await(ctx, past+1, 2*liveness.Turn)
+	return nil
 }
 
 // catchUp takes a step to await entries. A slow disk may prolong that, by no more than the read has left.

@@ -19,10 +19,9 @@ import (
 type scout struct {
 	seeker
 	// from is the version from which it searches back.
-	from object.Version
-	// keepHome reports whether it was in time to keep the scout from setting out.
-	keepHome func() bool
-	callOff  context.CancelFunc
+	from    object.Version
+	setsOut *time.Timer
+	callOff context.CancelFunc
 	// missed is closed when the read needs the result.
 	missed chan struct{}
 	// spans is held for each call of the query's Span.
@@ -43,14 +42,13 @@ func (s *seeker) scoutIfLate(ctx context.Context, q *api.Query, rec *object.Reco
 	ctx, callOff := context.WithCancel(ctx)
 	ahead := &scout{from: rec.Version, callOff: callOff, missed: make(chan struct{}), done: make(chan struct{})}
 	ahead.seeker = seeker{Reader: s.Reader, began: s.began, known: s.known, excerpt: s.excerpt, scout: ahead}
-	setOut := func() {
+	ahead.setsOut = time.AfterFunc(version.ScoutAfter, func() {
 		defer close(ahead.done)
 		ahead.err = ahead.seek(ctx, query, newest)
 		if ahead.err == nil && ahead.foundBestChoice(&query, &newest) && ahead.awaitLastSearch(ctx) {
 			ahead.err = ahead.seek(ctx, query, newest)
 		}
-	}
-	ahead.keepHome = s.Clock.AfterFunc(version.ScoutAfter, func() { go setOut() })
+	})
 	s.scout = ahead
 }
 
@@ -79,7 +77,7 @@ func (s *scout) awaitLastSearch(ctx context.Context) bool {
 
 // keepScoutHome drops a scout that has yet to set out.
 func (s *seeker) keepScoutHome() {
-	if s.scout != nil && s.scout.keepHome() {
+	if s.scout != nil && s.scout.setsOut.Stop() {
 		s.scout.callOff()
 		s.scout = nil
 	}

@@ -13,18 +13,10 @@ const (
 	longestAllowance = 5 * time.Second
 	// A poll and its answer wait turnsPerAnswer times for the processor at the box that asks.
 	turnsPerAnswer = 4
-	// longestOwnDelay leaves time to find another parent within the lease.
-	longestOwnDelay = 2 * time.Second
 	// While those waits are starvedLag or more, a poll has up to longestOvertime beyond its allowance.
 	starvedLag      = 100 * time.Millisecond
 	longestOvertime = 15 * time.Second
 )
-
-// ownDelay is how much of an answer's lateness may be this box's own doing. No other box is asked
-// for that long, since the same news would then have to be read and checked twice.
-func (f *Follower) ownDelay() time.Duration {
-	return min(turnsPerAnswer*max(0, f.roundPace.ownLag()-lateLag), longestOwnDelay)
-}
 
 // withTimeToListen is context.WithTimeout, but for a box that is starved, whose answer may be lying
 // unread. To give that up would waste it, and narrow the window until the box could never catch up.

@@ -2,10 +2,10 @@ package replica
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/sys/suspension"
 )
@@ -43,7 +43,7 @@ type Lease struct {
 	// suspended is what Suspensions read at the last such check.
 	suspended atomic.Int64
 
-	mu barge.Mutex
+	mu sync.Mutex
 	// proven rests on trusted boxes alone, and heard on anyone's word. asOf is what is believed.
 	// Each is zero if there has been no such confirmation since woke.
 	proven, heard, asOf time.Time
@@ -199,10 +199,9 @@ func (l *Lease) detectPauseLocked() {
 		l.Woke.Raise()
 	}
 	l.pulse = now
-	// Reads keep the pulse too, so a box whose timers are late is not taken to have been paused.
 	var until time.Duration
 	if !l.asOf.IsZero() {
-		until = min(l.asOf.Sub(l.origin)+LeaseTime, now.Sub(l.origin)+pulseEvery)
+		until = min(l.asOf.Sub(l.origin)+LeaseTime, now.Sub(l.origin)+pauseGap)
 	}
 	l.until.Store(int64(until))
 	l.suspended.Store(suspended) // last, since Fresh reads it first

@@ -47,17 +47,3 @@ func TestAfterAPauseOnlyANewRoundTripCounts(t *testing.T) {
 		}
 	})
 }
-
-// The lease's own timer never gets to run.
-func TestABoxThatKeepsAnsweringReadsIsNotTakenToHaveBeenPaused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := newLease(new(Signal))
-		l.Confirm(time.Now(), time.Now())
-		for age := pulseEvery; age < LeaseTime; age += pulseEvery {
-			time.Sleep(pulseEvery + time.Millisecond)
-			if !l.Fresh(t.Context()) {
-				t.Fatalf("it was stale after %v", age)
-			}
-		}
-	})
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,7 +54,6 @@ type box struct {
 	expeditedAt time.Time
 	shortenings int
 	leastChance float64
-	isStarved   atomic.Bool
 	delivered   map[object.Version]int64
 	fetched     []object.Version
 }
@@ -110,7 +108,6 @@ func (b *box) name() roster.Box                       { return b.net.Self().Box 
 func (b *box) Roster() *roster.Roster                 { return b.members }
 func (b *box) Watch(watcher func(ledger.Change))      { b.watcher = watcher }
 func (*box) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
-func (b *box) IsStarved() bool                        { return b.isStarved.Load() }
 func (*box) Note(placement.Decision)                  {}
 
 func (*box) Ticket(lifetime time.Duration) ledger.Ticket {

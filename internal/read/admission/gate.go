@@ -4,7 +4,7 @@
 // the sockets, the number of reads under way is limited, and the rest queue. If that queue stands,
 // the overload is a lasting one, and reads are refused instead of kept waiting, all but the
 // smallest few. Slow links and dead peers make nothing wait for the CPU, so a cut is never taken
-// for overload. A trickle of reads is bounded only at a box that stays late: see trickle.go.
+// for overload. Nor is a trickle of reads, whatever else keeps the box late.
 package admission
 
 import (
@@ -80,7 +80,6 @@ type Gate struct {
 	Trickle float64
 
 	limited  atomic.Bool
-	starved  atomic.Bool
 	shedding atomic.Bool // changed only under mu
 	shed     atomic.Int64
 	retries  retryShare
@@ -96,7 +95,6 @@ type Gate struct {
 	owed     int // reads refused for want of room, less the misses that have given way since, up to floodReads
 	misses   int // that were asked to give way
 	lagging  bool
-	lags     meanLag
 	lastFull time.Time
 	woke     time.Time // from the last pause
 	swamped  time.Time // when a request last lay for shortWait in a lasting overload
@@ -108,11 +106,6 @@ type Gate struct {
 	// any.
 	shedFirstTryAt time.Time
 
-	// firstTries are those of the offered reads that no other box has failed, whatever their size.
-	firstTries offered
-	// requests are all that have been taken up while there was a limit. takenUp has those yet to be added.
-	requests offered
-	takenUp  atomic.Int64
 	// dwindledAt is when a lasting overload became a trickle.
 	dwindledAt time.Time
 
@@ -137,33 +130,18 @@ func (g *Gate) Limited() bool { return g.limited.Load() }
 // Shed counts those who were refused.
 func (g *Gate) Shed() int64 { return g.shed.Load() }
 
-// EnterToWait is Enter for a read that would be the nth to wait for the ledger or a search. Those
-// waits are work, so they need places as fetches do. With the context that it returns, the
-// read's fetch does not queue again. Unless it fails, the caller must Leave.
-func (g *Gate) EnterToWait(ctx context.Context, nth int) (context.Context, error) {
+// MayWait refuses a read that would be the nth to wait elsewhere, if it would have been refused a
+// wait here.
+func (g *Gate) MayWait(ctx context.Context, nth int) error {
 	g.mu.Lock()
-	isBounded := g.limit > 0 && g.Starved() // by Enter
-	isRefused := g.Shedding() && !g.hasTricklePlaceLocked() || !isBounded && g.fullLocked(nth-1)
-	if isRefused {
-		g.noteOfferedLocked(ctx, 0) // Enter counts the rest
+	defer g.mu.Unlock()
+	if g.Shedding() || g.fullLocked(nth-1) {
+		return g.Refuse(ctx)
 	}
-	g.mu.Unlock()
-	if isRefused {
-		return ctx, g.Refuse(ctx)
-	}
-	return context.WithValue(ctx, placeKey{}, true), g.Enter(ctx, bytesPerRead-1) // as a read of one chunk
+	return nil
 }
 
-// placeKey marks the context of a read that has a place already.
-type placeKey struct{}
-
 func (g *Gate) fullLocked(waiting int) bool {
-	switch {
-	case g.Starved() && g.limit > 0 && g.isTrickleLocked():
-		return waiting >= starvedWaiting
-	case g.Starved(): // so no lag is a pause
-		return waiting >= maxWaiting
-	}
 	return waiting >= pauseRoom || waiting >= maxWaiting && time.Since(g.woke) >= pause && g.Clock.Lag() < pause
 }
 
@@ -249,9 +227,13 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 	unread, _ := ctx.Value(Unread{}).(time.Duration)
 	miss := ctx.Value(missKey{}) != nil
 	g.mu.Lock()
-	if isSettled, err := g.enterPastLimitLocked(ctx, unread, bytes); isSettled {
+	if g.limit > 0 {
+		g.offered.add(bytes, time.Now())
+	}
+	if g.limit > 0 && g.isTrickleLocked() {
+		g.inside++
 		g.mu.Unlock()
-		return err
+		return nil
 	}
 	err := g.screenLocked(ctx, unread, bytes)
 	if err == nil && miss && g.givesWayLocked() {
@@ -293,29 +275,6 @@ func (g *Gate) Enter(ctx context.Context, bytes int64) error {
 		g.Leave()
 	}
 	return ctx.Err()
-}
-
-// enterPastLimitLocked lets in, or refuses, a read whose fate the limit does not decide.
-func (g *Gate) enterPastLimitLocked(ctx context.Context, unread time.Duration, bytes int64) (isSettled bool, _ error) {
-	if g.limit == 0 {
-		return false, nil
-	}
-	if ctx.Value(placeKey{}) != nil {
-		g.inside++
-		return true, nil
-	}
-	g.noteOfferedLocked(ctx, bytes)
-	if !g.hasTricklePlaceLocked() {
-		return false, nil
-	}
-	if g.isLosingLocked(unread) {
-		g.dwindledAt = time.Now()
-		if err := g.shedLocked(ctx, bytes); err != nil {
-			return true, err
-		}
-	}
-	g.inside++
-	return true, nil
 }
 
 // givesWayLocked has a miss give up its place for each read that found none, so the CPU that
@@ -370,7 +329,7 @@ func (g *Gate) Leave() {
 }
 
 func (g *Gate) admitLocked() {
-	for g.waiting.Len() > 0 && (g.inside < g.limit || g.hasTricklePlaceLocked()) {
+	for g.waiting.Len() > 0 && (g.inside < g.limit || g.isTrickleLocked()) {
 		next := g.waiting.Front()
 		if g.Clock.Since(next.Value.(*waiter).since) > shortWait {
 			next = g.firstOfAnOldQueueLocked()
@@ -419,11 +378,9 @@ func (g *Gate) dropLateLocked() {
 func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if lag >= pause && !g.Starved() {
+	if lag >= pause {
 		g.woke = time.Now()
 	}
-	g.starved.Store(g.lags.add(lag, time.Now()) > targetLag)
-	g.countRequestsLocked()
 	g.rationLocked(lag)
 	again := g.lagging
 	g.lagging = lag > targetLag || g.drainingLocked()
@@ -437,7 +394,7 @@ func (g *Gate) Adjust(lag time.Duration) (limited bool) {
 		g.limit *= 2
 	case g.waiting.Len() > 0 || g.inside >= g.limit/2:
 		g.limit += g.limit / 4
-	case time.Since(g.lastFull) > calmSpell && !g.Starved():
+	case time.Since(g.lastFull) > calmSpell:
 		g.limit = 0
 	}
 	g.limited.Store(g.limit > 0)

@@ -19,9 +19,6 @@ const (
 
 // TakeUp comes before any work on a client's request. It returns how long the request waited, which is time that it lay Unread.
 func (g *Gate) TakeUp() (waited time.Duration) {
-	if g.Limited() {
-		g.takenUp.Add(1)
-	}
 	if !g.rationing.Load() {
 		return 0
 	}

@@ -30,7 +30,7 @@ func offerLate(t *testing.T, g *Gate, perSecond int, bytes int64) (refused int64
 func TestABoxThatIsLateForAnotherReasonRefusesNoneOfAFewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &Gate{Clock: new(stoppedClock), Trickle: Trickle}
-		offerLate(t, g, 50, 10_000)
+		offerLate(t, g, Trickle/2, 10_000)
 		if g.Shed() > 0 || g.Shedding() {
 			t.Errorf("it refused %d reads; shedding: %v", g.Shed(), g.Shedding())
 		}
@@ -52,7 +52,7 @@ func TestRefusalsEndWhenAFloodDwindlesThoughTheBoxStaysLate(t *testing.T) {
 		if refused := offerLate(t, g, 5*Trickle, 10_000); refused < 4*Trickle {
 			t.Errorf("in the flood it refused only %d reads a second", refused)
 		}
-		if refused := offerLate(t, g, 50, 10_000); refused > 0 || g.Shedding() {
+		if refused := offerLate(t, g, Trickle/2, 10_000); refused > 0 || g.Shedding() {
 			t.Errorf("afterwards it refused %d reads a second; shedding: %v", refused, g.Shedding())
 		}
 	})

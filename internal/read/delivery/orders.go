@@ -29,6 +29,4 @@ func (h ordersHost) Speed() float64 {
 
 func (h ordersHost) Affords(chance float64, bytes int64) bool { return h.Engine.Affords(chance, bytes) }
 
-func (h ordersHost) IsStarved() bool { return h.Reader.Gate.Starved() }
-
 func (h ordersHost) Note(d placement.Decision) { h.Engine.Note(d) }
