@@ -91,6 +91,9 @@ func Judge(r Record) Verdict {
 		w := &r.Writes[h.Write-1]
 		j.holdings[w] = append(j.holdings[w], h)
 	}
+	for _, v := range r.Visits {
+		j.boxes[v.Box] = true
+	}
 	for i := range r.Reads {
 		j.boxes[r.Reads[i].Box] = true
 		j.exact(&r.Reads[i])
