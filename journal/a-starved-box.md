@@ -1,5 +1,7 @@
 # A starved box
 
+**The bounds that this describes were [taken back](#taken-back), and are kept as [a patch](a-starved-box.patch).** The changes under "Publishes" stay.
+
 ## The problem
 
 [Among 2,000 boxes](inheriting-a-wait.md#what-2000-boxes-then-showed) some starved sites failed most of their reads, and others none. Among 400 at the full rate, boxes on robbed machines
@@ -68,3 +70,21 @@ Four of the trial's sites were cut off for 42 s. They had the news within 3 s, s
 | and nothing is guessed while the box catches up | 73, 30, 0% | 1,922, 1,183, 800 |
 
 The first failed `TestABoxCatchesUpOverALinkThatIsTooThinForFullAnswers`, probably because the window opens too far again after each narrowing.
+
+## Taken back
+
+With the bounds, the fault check's `TestOverloadCostsOnlyTimeOrRefusals/site` failed on its closing seed. It offers eight times a site's capacity, and asks for half of that capacity as goodput.
+Three builds then ran it side by side, twice, on five or six cores each.
+
+| | goodput over capacity | |
+| --- | --- | --- |
+| `c0e78658`, with the bounds | 0.47, 0.46 | failed both times, as it had with 0.40 |
+| the same, with `Trickle` back at 100 | 0.51, 0.48 | failed once, so that wrong guess is not the whole cause |
+| without the bounds | 0.51, 0.51 | passed both times, narrowly |
+
+Three weaker signs pointed the same way. Starved sites did worse [among 4,000](where-the-time-goes.md#the-fifth-table-4000-boxes-of-b9c5dd83-with-few-readers) than they had among 2,000 without the bounds.
+`TestRefusingDoesNotKeepABoxFromTheLedger` failed one run of four with them, and none of three without. And a stalled stadium of 40 boxes once did not come back, on crowded cores. On quieter ones it did, with either build.
+They had also weakened a promise, by shedding from 60 reads a second and not 100.
+
+**Taking them back loses their gain at a box that is short of CPU at its full load:** 59% of reads served, where they gave 88 to 96%. The large runs of `b9c5dd83`, `86e73020` and `c0e78658` all had them,
+and so did the closing check. No large run has been made without them since `c1f9dc90`. To bring them back, first find what a refusal costs with them.

@@ -17,3 +17,14 @@ Two refusals showed, and `3984dbec` has both.
 - **`thief-fills-every-floor` passes as it is, but its thief no longer gets through a handshake.** With one that does, a publish got 503, "recorded, but no trusted box could get a copy", in seven runs of nine,
   and in eight of eight with `3984dbec`. The thief took no room, and repair ended. By the sizes, the trusted boxes' 4 MB are all but full. That cause was not confirmed.
   A test of custody later showed one such: rivals counted on the same room at another trusted box. A publisher now has that room set aside before its commit, for one more round trip when its own disk is full.
+
+## On `c0e78658`
+
+Each set ran once, on six to ten cores that other tests shared.
+
+| set | passed | the rest |
+| --- | --: | --- |
+| the wrong answers, the fleet and lateness, from 0.3.0 | 26 of 27 | A stalled stadium was still late 30 s afterwards. It needs five cores of its own, and passed one later run that nearly had them. |
+| from 0.2.0 | 136 of 146 | Six need 0.1.0 beside this build, and one is a stated limit. Three could not run, and passed when they were run again on quieter cores. |
+| from 0.1.0 | 32 of 33 | One needs a command that was never built. |
+| from format 2 | 85 of 91 | Six no longer fit the protocol. |

@@ -9,6 +9,9 @@ An independent check, by one who wrote none of the product and worked from the d
 [`service-refuses-a-deleted-file`](../bugs/service-refuses-a-deleted-file.md). So the check did not pass. Nothing was lost, no byte was wrong, no floor was left short by a box,
 no client that remembers went backwards, and no read missed its deadline. The upgrade from 0.3.0, going back, and the restore of its backup broke no rule.
 
+**Two changes to the product came after it,** and it was not repeated: [the bounds at a starved box were taken back](../a-starved-box.md#taken-back), which restores the promise about overload below,
+and a call now dials again when its new connection is retired at once.
+
 Each seed was drawn at random and run once, two at a time on ten cores, with the disks in memory. Between them they played every episode, but `pause`, `old`, `rot` and `roll` only in the seed that was cut short.
 
 | seed | run | reads; writes acknowledged | status | what was broken |
