@@ -24,7 +24,7 @@ On 16 real boxes the fill costs 23% more CPU while it runs, and takes the reads 
 
 ## Fresh seeds
 
-Seeds 8831 to 8833, by [the benchmarks'](../docs/BENCHMARKS.md) method, alternately. `3d97a22f` has the first three changes, and a fill of 20% of a disk. That is now 18%, since the bytes passed 1.6.
+Seeds 8831 to 8833, by [the benchmarks'](past-benchmarks.md#the-projects-own-workloads) method, alternately. `3d97a22f` has the first three changes, and a fill of 20% of a disk. That is now 18%, since the bytes passed 1.6.
 
 | `rush` | p99, ms | MB | left the site, % |
 | --- | --- | --- | --- |

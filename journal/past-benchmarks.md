@@ -1,6 +1,6 @@
 # Past benchmarks
 
-*These runs are of builds before data format 4, with riders on plain HTTP/1.1. `67d0fef` and `0cacfad` are not in the
+*But for [the last part](#builds-with-riders-on-http2), these runs are of builds before data format 4, with riders on plain HTTP/1.1. `67d0fef` and `0cacfad` are not in the
 repository's history. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.*
 
 Tidewater against tuned hierarchies of real nginx and Varnish caches, in [the lab](../docs/reference/lab.md), on the same links
@@ -321,3 +321,109 @@ No read failed or was wrong, of 6,688 for each system. **15 of the 16 waits and 
 miss is beside a download with BBR and 0.5% loss, at 1.9 times nginx's; a p99 of so few reads is the worst of them. In
 that row the box already had the start of two of its downloads, and the third ran at 83 Mbit/s. Idle and shared links,
 and publishes, were not repeated.
+
+## Builds with riders on HTTP/2
+
+Each section names its build. They ran on virtual machines with 32 AMD EPYC cores. Times are in ms. A cell lists its runs in order, and **bold** ones miss their aim.
+
+### The project's own workloads
+
+Build `3d97a22f` and Debian's nginx 1.22 in [the lab](../docs/reference/lab.md), on the same links and disks, over real TCP,
+with every byte checked. Each rider has [its own connection](../docs/reference/riders.md), by TLS 1.3 and HTTP/2. The three
+runs are of three generated towns, on seeds that no rule was tuned on.
+
+![Percentiles of the waits on three match nights, with the earlier build bd0d3540](waits-match-night.svg)
+
+| | a live match night | a rush hour, from cold | map tiles and feeds, from cold |
+| --- | --- | --- | --- |
+| Tidewater's p99 wait | 6.1, 6.0, 6.2 | 8.9, 9.0, 9.2 | 34.5, 23.5, 23.1 |
+| nginx's | 49.8, 77.9, 40.9 | 58.6, 64.0, 61.6 | 60.4, 38.5, 37.7 |
+| ratio | **0.12**, 0.08, **0.15** | 0.15, 0.14, 0.15 | **0.57, 0.61, 0.61** |
+| its aim | 0.1 | 0.35 | 0.45 |
+| bytes between sites, over nginx's | **1.058**, 1.037, **1.054** | 1.60, **1.62, 1.65** | **1.42, 1.45**, 1.40 |
+| the same, less the trusted holders' | 1.02, 1.00, 1.02 | 1.60, **1.62, 1.65** | **1.41, 1.44**, 1.39 |
+| their aim | 1.05 | 1.6 | 1.4 |
+| stale reads, % (aim: under 0.5) | **0.63**, 0.11, 0.21 | 0.00 | 0.08, 0.02, 0.06 |
+| the worst site's p99 | 7, 7, 8 | 33, 13, 43 | 50, 34, 31 |
+| nginx's | 171, 109, 59 | 68, 74, 74 | 98, 46, 57 |
+| p99 to a large read's last byte | 53, 12, 22 | 158, 100, 171 | 220, 141, **148** |
+| nginx's | 185, 197, 113 | 242, 174, 276 | 279, 293, 120 |
+
+One run of a second weekday, on stream links and five cores, had a p99 of 20.9 to nginx's 58.3. That is **0.36**, on **1.15** times
+the bytes, where the aim is 0.33 on 1.0.
+
+No read failed, and no promise was broken. Bytes include the warmup, and Tidewater's durable copies. nginx keeps
+none, and is never stale, since its clients are told each newest version for free.
+
+    go build -o bin/ ./cmd/...
+    S=8831      # and 8832, 8833
+    bin/tidewater-lab generate match-night --seed $S --boxes 24 --objects 500 --warmup 45s --duration 35s --out night
+    bin/tidewater-lab generate rush --seed $S --boxes 24 --warmup 35s --duration 45s --out rush
+    bin/tidewater-lab generate weekday --seed 7702 --boxes 24 --duration 150s --out day
+    bin/tidewater-lab generate transit --seed $S --boxes 20 --objects 4000 --warmup 35s --duration 35s --out transit
+    bin/tidewater-lab run night --system tidewater --riders h2 --links packets --scratch /dev/shm/lab --out runs/night
+
+These [workloads](../lab/workloads/README.md) are smaller and shorter than their defaults, with 35,000 to 75,000 scored
+reads each. Three or four networks ran at a time, Tidewater's on 10 to 12 cores each and nginx's on 6 to 11, with disks in memory.
+The boxes ran under `nice -n 19`, so that they could not starve the lab's links.
+
+### One box
+
+The server has two cores, and `h2load` four others, on loopback, with a browser's headers and cookies. The peer is a
+cache of nginx 1.31.1, timed in turn with the box. The *mix* is 19,900 objects (750 MB), read by Zipf's law with an
+exponent of 0.9. An independent check's scripts drove these runs and those under "Faults", and are not in this repository.
+`tidewater-lab hit` makes a like comparison over HTTP/1.1.
+
+#### Reads for each second of CPU
+
+Build `ec44a5a0`, with four such rigs on the machine. Runs differ by a fifth.
+
+| | over nginx's | aim |
+| --- | --- | --- |
+| HTTP/2, the mix, after 12 s of it | 1.23, 1.32, 1.35 | 1.0 |
+| the same, in its first 5 s | **0.67, 0.78**, 1.17 | 1.0 |
+| a handshake and 12 reads | **1.05**, 1.19, 1.20 | 1.1 |
+| a handshake and one read | 1.07, 0.91, 0.95 | |
+| HTTP/2, 1 KB | **0.84, 0.83, 0.93** | 1.2 |
+| the same, with 8 streams | **1.71, 1.75, 1.81** | 2 |
+| HTTP/2, 1 MB | 1.75, 1.29, 1.31 | 0.85 |
+| HTTP/1.1, 1 KB | **0.84, 0.88, 0.81** | 1.0 |
+| a read from a site-mate, both ends | 1.07, 1.39, 1.57 | 1.0 |
+| a read from another site, both ends | **0.86**, 1.00, **0.81** | 1.0 |
+
+In the last two rows the peer is two nginx tiers joined by TLS, whose first stores every read. The box stores only what
+it finds worth keeping, which flatters it. A quiet box costs more: at 100 reads a second, a hit takes 776 µs of CPU to
+nginx's 316.
+
+#### Waits at 4,200 reads a second
+
+Build `ac2c1cf0` serves the mix over HTTP/2 to 256 connections, in open loop with Poisson arrivals
+(`h2load --timing-script-file`). These are p99s from a request's sending to its last byte. The aim is 2 ms, and no read failed.
+
+| | Tidewater | nginx |
+| --- | --- | --- |
+| the first 12 s | **3.6, 2.4, 2.9** | 1.2, 1.3, 1.4 |
+| a second 12 s | 1.3, 1.6, 1.9 | 1.2, 1.6, 1.2 |
+
+#### Many riders, and radio links
+
+On Intel cores, a box with 10,000 connections, 500 handshakes and 5,000 reads a second has a p99 of 2.6 to 5.3 ms, in 270 MB.
+Over a link of 60 ms and 1% loss, 256 KB takes 516 ms at p99. With [the guide's route](../docs/guides/install.md#the-route-to-riders) it takes 466, and nginx 498.
+A returning rider's 5 KB there takes 73 ms in Chromium over HTTP/3, and 228 to 276 at p99, against 190 and 525. It costs 117 µs of CPU, not 46; 256 KB costs 1,600, not 380.
+
+#### Large versions
+
+4 GB onto twelve disks of 2 GB, with a holder killed, takes 95 s by `put` and 90 s by `aws s3 cp`, and no box passes 180 MB. Seeks wait as in 50 MB.
+Each is one run on a busy machine: `go test ./lab/e2e/large -run Measure -v -mb 4000 -measure put`.
+
+### Faults
+
+Build `ac2c1cf0`, as 24 boxes in six sites of `tidewater dev`, on six cores. Each second its healthy boxes take 1,800
+reads of 16 KB, five publishes, and 40 reads of names that don't exist, by plain HTTP/1.1. That is a light load.
+With no fault, the slowest publish took 123 to 229 ms. A leader whose syncs take 1 s hands over in the first 5 s, in which a publish took up to 2.9 s.
+[One that is only late stays](../docs/design/voters.md). When `d1eb6364` did so, the slowest publishes took about 1 s with a tenth of its CPU, and 2 s
+on a cable with 200 ms each way and loss.
+
+While every box of `eea21363` restarts in turn by SIGTERM, at half that load, the busiest site's p99 in its worst 5 s is 33 in each run,
+against a calm 26. The other sites' is **51**, 38 and 33, against 30, and the aim is 1.5 times. About 1% of reads find a closed port, and
+go to the site's next box. None fails.
