@@ -33,7 +33,7 @@ Reads have only their worst 5 s.
 
 ## The same day's other comparisons
 
-[The benchmarks](past-benchmarks.md#faults) have the method, and the new build's side. `d1eb6364` alternated with it, on the same seeds.
+[The benchmarks](past-benchmarks.md#builds-with-riders-on-http2) have the method, and the new build's side. `d1eb6364` alternated with it, on the same seeds.
 † marks a run in which the lab was 2 to 5 ms late at p99. The host was busiest during the old build's first run, so take no small gain from it.
 
 | `d1eb6364`, with riders on HTTP/2 | p99 wait, ms | bytes over nginx's | stale, % | CPU, s | `bd0d3540`'s CPU |

@@ -103,6 +103,54 @@ No read or publish failed, no promise was broken, and the lab was a bottleneck i
 **The p99 of 0.25 to 0.31 of nginx's is these workloads' doing, and no gain:** the last release has 0.22 to 0.31 on them. The new build waits 0 to 24% longer than it, on 11 to 15% fewer bytes and 18 to 27% less CPU.
 Three aims were missed: the bytes in two runs, and the share read and the CPU in all. `scent` and `listing` are again over half of what comes ahead, and 22 to 32% of theirs is read.
 
+## A hockey night and an afternoon
+
+[`hockey.py`](../lab/workloads/hockey.py) and [`afternoon.py`](../lab/workloads/afternoon.py) each have 22 boxes in seven sites, and 26,000 to 28,000 scored reads and 66 to 83 publishes after 25 s of warmup.
+Nobody but their authors had read them before they were played, with `c0e78658` and its lab. The method is the same, except that Varnish ran beside the old build in place of nginx ([the plan](../lab/workloads/benchmarks.plan)).
+Today's lab can play the first version, `5201550`, by HTTP/2 on packet links too. It played afterwards, three seeds at a time. † marks a run in which the lab was 2 ms late or more.
+
+**The very first playing, of seed 1, was ruined by the machine's host,** which held back over a fifth of the cores' time. The lab ran 22 to 44 ms late at p99 in the new build's turn, and 112 to 309 in the old one's.
+So seed 1 was played again on another machine, with nothing changed. The first version's six runs were repeated for the same reason: in the spoiled ones its p99s were 36.6, 36.1 and 31.0, and 32.4, 45.7 and 32.2.
+
+| seed 1, ruined: the night; the afternoon | `c0e78658` | `3984dbec` | nginx | Varnish |
+| --- | --- | --- | --- | --- |
+| live p99, ms | 145; 86 | 5,752; 6,041 | 120; 89 | 1,348; 431 |
+| p99 to a large read's last byte | 180; 418 | 9,131; 16,804 | 121; 1,416 | 2,916; 1,255 |
+| a publish's p99 | 721; 603 | 24,923; 28,515 | 413; 251 | 962; 311 |
+| MB between sites | 689; 762 | 1,265; 1,303 | 513; 610 | 586; 632 |
+| CPU, s | 71; 67 | 142; 150 | 29; 27 | 68; 62 |
+
+No read failed even then. Three of the old build's publishes did. The two builds met different hosts' loads, so that table compares neither with the other.
+
+| the night, seeds 1, 2, 3 | Tidewater | `3984dbec` | nginx | Varnish | `5201550` | over nginx's | aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 wait | 9.4, 9.5, 8.7 | 14.0†, 11.7, 9.6 | 70.3, 65.5, 40.3† | 71.9†, 65.5†, 43.2 | 32.2, 31.1, 28.8 | 0.13, 0.15, 0.22 | 0.55 |
+| p99.9 | 73.9, 70.6, 61.2 | 83.0, 72.4, 78.2 | 86.1, 81.2, 86.8 | 90.6, 81.2, 87.8 | 78.1, 73.1, 80.8 | 0.86, 0.87, 0.71 | |
+| MB fetched ahead | 532, 504, 489 | 726, 718, 685 | 0, 0, 0 | 0, 0, 0 | 206, 212, 203 | | |
+| p99 to a large read's last byte | 19, 14, 20 | 20, 19, 18 | 48, 46, 46 | 99, 54, 50 | 44, 40, 40 | 0.40, 0.30, 0.42 | 1 |
+| MB between sites | 674; 654; 624 | 701; 699; 674 | 513; 505; 476 | 478; 459; 436 | 454; 472; 450 | **1.31**, 1.30, **1.31** | 1.3 |
+| CPU, s | 39, 44, 38 | 58, 58, 51 | 20, 23, 20 | 46, 40, 41 | 52, 51, 51 | **1.9**, **1.9**, **1.9** | 1.5 |
+| a publish's p99 | **785**, 269, 320 | 380, 321, 342 | 89, 327, 96 | 92, 107, 100 | 258, 327, 417 | | 600 |
+| fetched ahead and read, % | **36**, **33**, **35** | 46, 44, 44 | | | | | 50 |
+
+| the afternoon | Tidewater | `3984dbec` | nginx | Varnish | `5201550` | over nginx's | aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 wait | 9.4, 8.6, 8.0 | 9.0†, 8.1, 7.7 | 45.3, 45.0, 48.2† | 47.9†, 45.7†, 49.4 | 27.7, 28.8, 27.6 | 0.21, 0.19, 0.17 | 0.55 |
+| p99.9 | 48.7, 48.0, 43.2 | 49.4, 45.9, 45.3 | 55.3, 54.9, 56.9 | 63.8, 57.3, 59.1 | 53.1, 49.3, 56.3 | 0.88, 0.87, 0.76 | |
+| MB fetched ahead | 521, 531, 556 | 796, 823, 817 | 0, 0, 0 | 0, 0, 0 | 224, 216, 237 | | |
+| p99 to a large read's last byte | 124, 153, 91 | 220, 176, 100 | 797, 463, 224 | 216, 151, 86 | 215, 141, 81 | 0.16, 0.33, 0.41 | 1 |
+| MB between sites | 710; 792; 805 | 957; 993; 1,012 | 611; 586; 607 | 662; 576; 602 | 487; 503; 562 | 1.16, **1.35**, **1.33** | 1.3 |
+| CPU, s | 41, 46, 39 | 62, 59, 56 | 18, 20, 18 | 45, 38, 41 | 48, 47, 49 | **2.3**, **2.3**, **2.1** | 1.5 |
+| a publish's p99 | 330, 471, 318 | 258, 244, 255 | 105, 104, 168 | 97, 114, 160 | 222, 283, 363 | | 600 |
+| fetched ahead and read, % | **33**, **30**, **32** | 27, 26, 28 | | | | | 50 |
+
+No read or publish failed in those, and no promise was broken.
+
+**Four aims were missed:** the CPU and the share read in every run, the bytes in four of six, and a publish's p99 in one, where it is the slowest of 67.
+**The p99 is again these workloads' doing:** the last release's is 9.6 to 14.0 ms on the night and 7.7 to 9.0 on the afternoon, where the new build waits 4 to 6% longer. It moves 4 to 26% fewer bytes, on 21 to 35% less CPU.
+Of what it fetches ahead, `scent` is 195 to 240 MB, of which 19 to 28% is read, and `listing` 160 to 187 MB, of which 21 to 24%. Together they are three quarters. `next_range` has 63 to 76% read.
+On the night the share read fell, from the last release's 44 to 46%, though the two count it differently. The slowest 1% are a site's first reads, first reads anywhere, seeks and queues, in like numbers.
+
 ## Two that are not in this repository
 
 An independent check played them with `3984dbec`, on three seeds each. No later build's runs of them are recorded here.
