@@ -120,7 +120,7 @@ So seed 1 was played again on another machine, with nothing changed. The first v
 | MB between sites | 689; 762 | 1,265; 1,303 | 513; 610 | 586; 632 |
 | CPU, s | 71; 67 | 142; 150 | 29; 27 | 68; 62 |
 
-No read failed even then. Three of the old build's publishes did. The two builds met different hosts' loads, so that table compares neither with the other.
+No read failed even then. Three of the old build's publishes did. The two builds met different loads on the host, so that table compares neither with the other.
 
 | the night, seeds 1, 2, 3 | Tidewater | `3984dbec` | nginx | Varnish | `5201550` | over nginx's | aim |
 | --- | --- | --- | --- | --- | --- | --- | --- |
