@@ -353,7 +353,7 @@ The runs shared a machine of 32 cores and one disk with much else. No byte was w
 
 ### First runs
 
-The whole check ran on stream links at `a594a6b6`, with `-seed 463609`, on six cores, in three parts. The floods ran at `139eaf15`. The strangers' 24 attacks over TCP were left out.
+The whole check ran on stream links at `a594a6b6`, with `-seed 463609`, on six cores, in three parts. The floods ran on a *mended* build, which is `ef4555d0` with the first fixes below. The strangers' 24 attacks over TCP were left out.
 
 | part | passed | failed | violations | reads |
 | --- | --: | --: | --: | --: |
@@ -377,8 +377,8 @@ The other links had chosen tests, with `-storms 1`, two to four at a time. Lossy
 
 | links | build | seed | tests | passed | failed |
 | --- | --- | --- | --- | --: | --- |
-| NAT | `a594a6b6` | 325100 | those that are new with format 6 | 14 | Three wanted trusted boxes in sites that were behind NAT. With twice the sites there, they passed at `139eaf15`. |
-| lossy | `139eaf15` | 731877 | the same, and the slow box, [which is now found](bugs/slow-box-is-missed-behind-an-uneven-uplink.md) | 18 | The copies that were made with no leader, as above. |
+| NAT | `a594a6b6` | 325100 | those that are new with format 6 | 14 | Three wanted trusted boxes in sites that were behind NAT. With twice the sites there, they passed on the mended build. |
+| lossy | mended | 731877 | the same, and the slow box, [which is now found](bugs/slow-box-is-missed-behind-an-uneven-uplink.md) | 18 | The copies that were made with no leader, as above. |
 | streams | `0802ab7f` | 552901 | cuts, packs and three soaks, with `-storms 2` | 10 | none |
 | NAT | `203d069c` | 418207 | thieves, kills, rot, lost disks and three soaks | 18 | none |
 | lossy | `203d069c` | 731877 | much the same | 19 | none |
@@ -396,3 +396,33 @@ Each was read, and tried on real boxes. The scenes for the first, third and four
 | A publish is proposed again at a change of seats. | Nine boxes published while three voters in turn were killed or paused, and replaced. One run, on streams. | None of 1,455 was refused at a running box, and the slowest took 1.04 s. |
 | The roll call dials few boxes. | Seven of 30 idle boxes died, with four warm peers each, among them all three holders of a version. One run, on streams. | Every floor was whole in 46 s. |
 | `corrupt` in `lab/faults` reads only a part's range. | By reading. | It is as strict. Any other file is read whole, as before, and the range is all of the part that has rotted. |
+
+### The closing run
+
+It ran at `c0e78658`, with the fresh `-seed 966835`, on 16 cores, in 43 minutes, in parts side by side. **It did not pass on any kind of link.** No test that had a verdict was run again for it.
+**Afterwards [the bounds at a starved box were taken back](a-starved-box.md), so it is not a run of the final code.**
+
+| links | passed | failed | skipped | violations | reads |
+| --- | --: | --: | --: | --: | --: |
+| streams | 82 | 1 | 2 | 0 | 4,348,661 |
+| NAT | 65 | 1 | 3 | 0 | 1,594,247 |
+| lossy | 61 | 3 | 4 | 1 | 1,686,927 |
+
+| links | failed | how |
+| --- | --- | --- |
+| streams | `TestOverloadCostsOnlyTimeOrRefusals/site` | Goodput was 0.40 of capacity, where half is required, and 9,818 riders gave up. |
+| lossy | `TestTrustedHoldersServeAndRebuildVersionsWhoseHoldersWereAllStolen` | Three reads of 700 KB were refused or broke off, after 11, 15 and 30 s. Each was beside a thief, as in [an open bug](bugs/stolen-lead-fails-its-sites-reads.md), but they were not traced. |
+| lossy | `TestALongTheft` | One read took over 10 s, at a box that was cut off with the thief's site. Packets were 25 ms late at p99. Not traced. |
+| NAT, lossy | `TestSoakWithLargeReleases` | The judge panicked. It knew boxes only by plain reads, of which that test has none. With `4e467353`, which had no second reader, the test passed behind NAT on the same seed. |
+
+Each panic ended the soaks that ran beside it, with no verdict, so those were begun again. None had shown a violation.
+
+For diagnosis, the flood ran three times on each of two builds, side by side on three cores each. Before the bounds at a starved box (`8669ab9b`) goodput was 0.56, 0.64 and 0.59 of capacity.
+At `c0e78658` it was just under 0.50, which fails, 0.54 and 0.56. Riders gave up in all six, 752 to 9,225 of them. So the margin is thin without those bounds too.
+
+These were left out, or have no verdict:
+
+- On every kind of link: the forgotten disks, which on streams was ended after 43 minutes, and the storm in a large network, which runs only on request.
+- On packet links: the floods, the strangers and the busy soak. Their soaks had `-storms 1 -networks 3`, and not 4 and 14. Two tests of sick disks skip there, since their mount is refused.
+- On lossy links: the wiped disk of large objects, which skips, and `TestAThiefAboveOtherSitesMakesNoneOfThemSeemFresh`, which was ended for want of time.
+- On streams, the other skip is the expected failure of a burst of handshakes.
