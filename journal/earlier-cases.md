@@ -27,4 +27,4 @@ Each set ran once, on six to ten cores that other tests shared.
 | the wrong answers, the fleet and lateness, from 0.3.0 | 26 of 27 | A stalled stadium was still late 30 s afterwards. It needs five cores of its own, and passed one later run that nearly had them. |
 | from 0.2.0 | 136 of 146 | Six need 0.1.0 beside this build, and one is a stated limit. Three could not run, and passed when they were run again on quieter cores. |
 | from 0.1.0 | 32 of 33 | One needs a command that was never built. |
-| from format 2 | 85 of 91 | Six no longer fit the protocol. |
+| from format 2 | 85 of 91 | Six no longer fit the protocol, and were not adapted again. `thief-fills-every-floor` passes without reaching its fault, as above. |
