@@ -67,3 +67,9 @@ The first try at repeating the crossed dials found nothing in 800 crossings, sin
 That the box's test failed in just this way is inferred from the error's text, which has no reason only if no dial has failed.
 
 `lab/e2e/live` fetches hls.js with npm. With no network it needs the package in npm's cache, and `npm_config_prefer_offline=true`.
+
+## `internal/box` gets the machine to itself
+
+A whole run on `a9f8ca16` failed one test. `TestTheRevocationOfAMistypedJoinTokenIsRefused` took 58 s, and its one write got 503, since its box could reach no leader. Why the leader was out of reach was not traced.
+That package runs dozens of networks on the real clock under the race detector. It ran beside every other package and a simulation of 1,000 boxes, and has failed on crowded cores before.
+It is now a step of its own, as the scenarios are. No test was changed, so it can still fail on a busy machine.
