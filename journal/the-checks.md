@@ -73,3 +73,5 @@ That the box's test failed in just this way is inferred from the error's text, w
 A whole run on `a9f8ca16` failed one test. `TestTheRevocationOfAMistypedJoinTokenIsRefused` took 58 s, and its one write got 503, since its box could reach no leader. Why the leader was out of reach was not traced.
 That package runs dozens of networks on the real clock under the race detector. It ran beside every other package and a simulation of 1,000 boxes, and has failed on crowded cores before.
 It is now a step of its own, as the scenarios are. No test was changed, so it can still fail on a busy machine.
+
+No whole run followed that change. The new step passed twice, and the unit tests once, mostly from Go's cache. The README's `go test ./...` was not run on two cores, or on six busy ones.
