@@ -63,7 +63,7 @@ func (l *Ledger) owed() object.Version {
 	if l.excerpts.HasLostTrack() {
 		return math.MaxUint64
 	}
-	return max(l.replica.Reached(), l.replica.Noted(), l.lostLoans)
+	return max(l.replica.Reached(), l.replica.Noted(), l.replica.Borrowed())
 }
 
 // hasHeardOfMore reports whether some box in reach says that it has entries which this one lacks.

@@ -83,7 +83,7 @@ func (l *Ledger) newExcerpts() *consult.Service {
 	if l.config.Self.Trusted {
 		l.catalog.TrackChanges()
 	}
-	excerpts := consult.New(consult.Config{
+	return consult.New(consult.Config{
 		Net:        l.config.Net,
 		Signer:     l.config.Signer,
 		Catalog:    l.catalog,
@@ -96,9 +96,4 @@ func (l *Ledger) newExcerpts() *consult.Service {
 			return l.config.Self.Trusted && time.Since(l.replica.Lease.Proven()) < consult.MaxLag
 		},
 	})
-	furthest, serial := l.replica.Borrowed()
-	if furthest > l.catalog.Position() && !excerpts.TakeOverLoans(filepath.Join(l.config.Dir, "loans"), serial) {
-		l.lostLoans = furthest
-	}
-	return excerpts
 }

@@ -275,33 +275,3 @@ func TestAFloodOfNamesAtALateSiteCostsTrustedBoxesABoundedRate(t *testing.T) {
 		t.Errorf("one box put %d questions in 20 s", fromOne)
 	}
 }
-
-// A box whose questions are lost stands for one whose parent has the build of format 5.
-func TestInMidUpgradeALateBoxWithNoExcerptKnowsWhetherATrustedBoxIsInReach(t *testing.T) {
-	simulate(t, threeVotersAndAHolder, func(n *network) {
-		others := without(n.all, loneHolder)
-		n.stopWithAQuota()
-		n.leaveAsUpgraded("", nil)
-		for _, box := range n.all {
-			n.leaveUnattested(box, true)
-		}
-		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
-			return m.Kind != peer.KindLedgerExcerpt && m.Kind != peer.KindLedgerFormat
-		})
-		n.start(n.all...)
-		time.Sleep(time.Minute)
-		isUntold := func() bool {
-			for range 5 {
-				n.at(loneHolder).excerptOf(object.Topic{Name: "maps/a"})
-			}
-			return n.at(loneHolder).IsAnswered()
-		}
-		if !isUntold() {
-			n.Errorf("in format %d it has not heard from a trusted box", n.at(loneHolder).Format())
-		}
-		n.kill(others...)
-		if isUntold() {
-			n.Error("with no trusted box it would still refuse")
-		}
-	})
-}

@@ -8,18 +8,22 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
+func (n *network) stopInTheLastReleasesFormat() {
+	n.stopWithAQuota()
+	n.leaveAsUpgraded("", nil)
+	for _, box := range n.all {
+		n.leaveInFormat(box, catalog.NewestFormat-1, true)
+	}
+}
+
 func TestAnUpgradeFromTheLastReleaseTakesWritesAndWaitsForASilentBoxUntilItIsFinished(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
 		others := without(n.all, loneHolder)
-		n.stopWithAQuota()
-		n.leaveAsUpgraded("", nil)
-		for _, box := range n.all {
-			n.leaveUnattested(box, true)
-		}
+		n.stopInTheLastReleasesFormat()
 		n.start(others...)
 		time.Sleep(time.Minute)
 		n.publish(others[0], "maps/meanwhile")
-		if format := n.at(others[0]).Format(); format != catalog.Format5 {
+		if format := n.at(others[0]).Format(); format != catalog.Format6 {
 			n.Errorf("format %d has begun, though %s has not answered", format, loneHolder)
 		}
 		n.require(n.at(others[0]).FinishUpgrade(n.Context()))
@@ -32,15 +36,11 @@ func TestAnUpgradeFromTheLastReleaseTakesWritesAndWaitsForASilentBoxUntilItIsFin
 
 func TestTheNewestFormatWaitsForABoxThatMayGoBackToItsFormerProgram(t *testing.T) {
 	simulate(t, threeVotersAndAHolder, func(n *network) {
-		n.stopWithAQuota()
-		n.leaveAsUpgraded("", nil)
-		for _, box := range n.all {
-			n.leaveUnattested(box, true)
-		}
+		n.stopInTheLastReleasesFormat()
 		n.onTrial.Store(roster.Box(loneHolder), true)
 		n.start(n.all...)
 		time.Sleep(time.Minute)
-		if format := n.at(loneHolder).Format(); format != catalog.Format5 {
+		if format := n.at(loneHolder).Format(); format != catalog.Format6 {
 			n.Errorf("format %d has begun, which would shut %s out if it went back", format, loneHolder)
 		}
 		n.onTrial.Delete(roster.Box(loneHolder))

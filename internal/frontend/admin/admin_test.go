@@ -14,7 +14,6 @@ import (
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
-	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/overview"
 	"harborline.example/tidewater/internal/roster"
@@ -33,8 +32,6 @@ func (s *stub) Regained(context.Context) error { return s.lost }
 func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
 
 func (s *stub) Status() ledger.Status { return ledger.Status{} }
-
-func (s *stub) Format() catalog.Format { return catalog.Format5 }
 
 func (s *stub) Fresh(context.Context) bool { return s.fresh }
 
@@ -218,12 +215,5 @@ func TestATokenThatExpiresMakesNoneThatOutlastsIt(t *testing.T) {
 		if err != nil || ends.IsZero() || !ends.Equal(made.Expires) || ends.After(maker.Expires) || ends.Before(maker.Expires) != endsSooner {
 			t.Errorf("for %s ms it ends at %v, and is said to at %v: %v", lifetime, ends, made.Expires, err)
 		}
-	}
-}
-
-func TestNoUpgradeIsOrderedWhileBoxesOfTheLastReleaseMayRun(t *testing.T) {
-	r := newRig(t)
-	if said := r.want(412, "PUT /v1/upgrade", r.tokenOf(access.Grant{Role: access.Admin}), "{}"); !strings.Contains(said, "0.3.0") {
-		t.Error(said)
 	}
 }

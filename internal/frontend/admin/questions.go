@@ -38,7 +38,6 @@ type Ledger interface {
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	Orders(sinceUnixMs int64) []catalog.Order
-	Format() catalog.Format
 	FinishUpgrade(context.Context) error
 	Vouch() error
 	Recovered() bool

@@ -11,8 +11,6 @@
 //	told.go     those that had news, which the box never goes back from
 //	facts.go    what counts as news, and as going back
 //	file.go     how they outlast a restart
-//	upgrade.go  what stands in for them beside the build of format 5
-//	loans.go    what that build had been told before its upgrade
 package consult
 
 import (
@@ -79,7 +77,6 @@ type Catalog interface {
 	Excerpt(topic object.Topic, historyID uint64) *object.Excerpt
 	Terms(object.Topic) object.Terms
 	KnowsChangesAfter(object.Version) bool
-	digestCatalog
 }
 
 // A Service asks this box's questions, and answers or passes on other boxes'.
@@ -141,7 +138,6 @@ func New(c Config) *Service {
 		s.lostTrackAt.Store(new(time.Now()))
 	}
 	wire.Handle(c.Net, peer.KindLedgerExcerpt, s.answer)
-	c.Net.Handle(peer.KindLedgerDigest, s.answerDigest)
 	return s
 }
 
@@ -355,11 +351,8 @@ func (s *Service) ask(ctx context.Context, e errand) {
 	s.rememberTerms(wire.Encode(s.Catalog.Terms(q.Topic)), q.Topic, false)
 	got, err := s.obtain(ctx, q, nil)
 	var h heard
-	switch {
-	case err != nil && !q.isForCrowd() && s.Catalog.Summary().Format < catalog.Format6:
-		h = s.askOlderBuild(ctx, q.Topic)
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
-	case err == nil && got.excerpt.AsOf >= least:
+	if err == nil && got.excerpt.AsOf >= least {
 		h = s.compare(got)
 	}
 	s.note(e, h, began)

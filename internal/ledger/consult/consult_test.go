@@ -1,7 +1,6 @@
 package consult
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"math"
@@ -15,27 +14,22 @@ import (
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// A shelf is a catalogue of format 5, with the newest version of each name.
+// A shelf is a catalogue with the newest version of each name.
 type shelf struct {
 	position object.Version
 	names    map[object.Name]object.Version
 	buckets  map[string]object.Bucket
 }
 
-func (c *shelf) Position() object.Version          { return c.position }
-func (c *shelf) Bucket(name string) object.Bucket  { return c.buckets[name] }
-func (c *shelf) Buckets() map[string]object.Bucket { return c.buckets }
-func (c *shelf) Settings(string) map[string][]byte { return nil }
+func (c *shelf) Position() object.Version { return c.position }
 
 func (c *shelf) KnowsChangesAfter(object.Version) bool { return false }
 
 func (c *shelf) Summary() (s catalog.Summary) {
-	s.Format = catalog.Format5
 	s.Mark.Position = c.position
 	return s
 }
@@ -202,29 +196,4 @@ func TestABoxForgetsWhatItWasToldOnlyOnceThatIsOvertakenOrGivenUp(t *testing.T) 
 			}
 		})
 	}
-}
-
-func TestBelowTheOlderBuildDigestsSayWhichTopicsHaveNotChanged(t *testing.T) {
-	inPair(t, func(p *pair) {
-		older := p.start("trusted", p.trusted)
-		older.Net.Handle(peer.KindLedgerExcerpt, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return nil, errNobodyAbove })
-		p.trusted.buckets = map[string]object.Bucket{"b": {Hosts: []string{"new.example"}, HostsSince: []object.Version{15}}}
-		for _, c := range []struct {
-			topic       object.Topic
-			isUnchanged bool
-		}{
-			{topic: object.Topic{Name: "a/same"}, isUnchanged: true},
-			{topic: object.Topic{Name: "a/same", Version: 1}, isUnchanged: true},
-			{topic: object.Topic{Name: "a/same", Host: "any.example"}, isUnchanged: true},
-			{topic: object.Topic{Name: "a/same", Host: "new.example"}},
-			{topic: object.Topic{Name: "a/same", Others: []object.Name{"a/changed"}}},
-			{topic: object.Topic{Name: "a/changed"}},
-			{topic: object.Topic{Name: "a/changed", Version: 2}},
-			{topic: object.Topic{Name: "b/same"}},
-		} {
-			if x := p.ask(c.topic); x == nil || x.IsOurs || x.IsUnchanged != c.isUnchanged {
-				t.Errorf("of %+v it got %+v", c.topic, x)
-			}
-		}
-	})
 }

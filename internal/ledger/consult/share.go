@@ -60,8 +60,6 @@ func (q question) key() string {
 	return string(wire.Encode(question{Topic: q.Topic, HistoryID: q.HistoryID}))
 }
 
-func (q question) isForCrowd() bool { return q.Topic.IsForTerms || q.Topic.ChangedAfter != 0 }
-
 type answer struct {
 	// Excerpt and Terms are encoded. Seal covers the first, and the hash of the second.
 	Excerpt   []byte      `cbor:"1,keyasint"`

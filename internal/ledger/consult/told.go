@@ -29,7 +29,7 @@ type kept struct {
 	Excerpt   *object.Excerpt `cbor:"1,keyasint"`
 	TermsHash object.Hash     `cbor:"2,keyasint"`
 	Facts     []fact          `cbor:"3,keyasint"`
-	// LacksTerms is set for a loan, which can overrule a read, and can't answer one.
+	// LacksTerms is set for what 0.4.0 took over from a loan of 0.3.0. That can overrule a read, and can't answer one.
 	LacksTerms bool `cbor:"4,keyasint,omitempty"`
 
 	terms *knownTerms

@@ -24,7 +24,7 @@ func Found(dir string, r *replica.Replica, self roster.Member, epoch uint64, fir
 	seat := catalog.Seat{ID: newSeatID(), Box: self.Box}
 	commands := []catalog.Command{{Op: catalog.OpFound, Seat: seat}}
 	// That includes a new ledger. In a recovered one nobody would stand in for a holder, and the upgrade would wait for the boxes that were lost.
-	if summary.Format < catalog.Format5 {
+	if summary.Format < catalog.Format6 {
 		commands[0].Format = catalog.NewestFormat
 		commands = append(commands, catalog.BeginFormat(catalog.NewestFormat, summary.Tick))
 	}

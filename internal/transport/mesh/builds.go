@@ -12,7 +12,7 @@ import (
 )
 
 // retiredProtocols are those of releases that can't run beside this one.
-var retiredProtocols = []string{"tidewater/3", "tidewater/2", "tidewater/1"}
+var retiredProtocols = []string{"tidewater/4", "tidewater/3", "tidewater/2", "tidewater/1"}
 
 // buildsWait is time for a far box to be dialled, and for a handshake.
 const buildsWait = 3 * time.Second

@@ -41,8 +41,7 @@ const KindLedgerLend Kind = 35
 // A trusted box's excerpt of the catalogue, for one that is behind.
 const KindLedgerExcerpt Kind = 230
 
-// What the build of format 5 asks for in place of an excerpt.
-const KindLedgerDigest Kind = 36
+// Kind 36 is retired.
 
 // A forced recovery's order to stop the epoch that it is to follow.
 const KindLedgerHalt Kind = 39

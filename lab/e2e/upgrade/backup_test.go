@@ -11,7 +11,7 @@ import (
 // No build before format 4 made backups.
 func TestABackupOfEachEarlierFormatIsRestoredWhole(t *testing.T) {
 	t.Parallel()
-	for format, commit := range map[int]string{4: formatFour, 5: formatFive} {
+	for format, commit := range map[int]string{4: formatFour, 5: formatFive, 6: formatSix} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			restoreBackupOf(t, buildCommit(t, commit))

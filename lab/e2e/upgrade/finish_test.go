@@ -15,7 +15,7 @@ const surveyTime = 3 * time.Second
 func TestAFinishedUpgradeShutsOutAnOldBoxUntilItIsUpgradedToo(t *testing.T) {
 	t.Parallel()
 	current := harness.Binary(t)
-	n := harness.StartDevOf(t, buildCommit(t, formatFive), "--empty", "--sites", "3", "--boxes", "2", "--trusted", "1")
+	n := harness.StartDevOf(t, buildCommit(t, formatSix), "--empty", "--sites", "3", "--boxes", "2", "--trusted", "1")
 	laggard := n.Box("s2-1")
 	var before harness.Object
 	for i := 0; before.Name == "" || laggard.FloorFile(before.Bytes) == ""; i++ { // once it is shut out, it can serve only what it holds

@@ -23,7 +23,7 @@ type stored struct {
 
 func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 	t.Parallel()
-	for format, commit := range map[int]string{1: "5201550", 2: "903b918", 3: formatThree, 4: formatFour, 5: formatFive} {
+	for format, commit := range map[int]string{1: "5201550", 2: "903b918", 3: formatThree, 4: formatFour, 5: formatFive, 6: formatSix} {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) {
 			t.Parallel()
 			old := buildCommit(t, commit)
@@ -39,7 +39,7 @@ func TestTheDisksOfEachEarlierFormatOpenWhole(t *testing.T) {
 				runWith(t, old, n.Boxes[0], "deploy", page(t, "second"), "app")
 			}
 
-			if commit != formatFive {
+			if commit != formatSix {
 				early := n.Boxes[len(n.Boxes)-1]
 				early.Stop()
 				expectRefusal(t, early, harness.Binary(t), "stop every box")

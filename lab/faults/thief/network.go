@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	protocol    = "tidewater/5"
+	protocol    = "tidewater/6"
 	connectTime = 2 * time.Second
 	redialGap   = time.Second
 	// claimedRTT makes every site seem to be next door.
