@@ -20,6 +20,8 @@ const (
 	maxOverdueFiles = 3
 	// maxFileSyncs is how many files are synced at once. Each holds a thread, and the kernel merges their flushes.
 	maxFileSyncs = 32
+	// maxLooks is how many reads are at the disk at once, besides those that are overdue. Each holds a thread.
+	maxLooks = 64
 )
 
 // ErrStalled means that a call to the disk has brought neither a result nor an error. It says nothing against any file.
@@ -36,6 +38,7 @@ type Watchdog struct {
 	stalled atomic.Bool   // whether any call is overdue
 	folders sync.Map      // from a folder to the group that syncs it
 	syncing chan struct{} // has an element for each file that is being synced
+	looking chan struct{} // and one for each read that is at the disk
 	// copyLog is nil until a Floor has been opened on the disk.
 	copyLog atomic.Pointer[copyLog]
 
@@ -48,7 +51,12 @@ func Watch(disk Disk) *Watchdog {
 	if w, ok := disk.(*Watchdog); ok {
 		return w
 	}
-	w := &Watchdog{Disk: disk, overdue: map[string]int{}, syncing: make(chan struct{}, maxFileSyncs)}
+	w := &Watchdog{
+		Disk:    disk,
+		overdue: map[string]int{},
+		syncing: make(chan struct{}, maxFileSyncs),
+		looking: make(chan struct{}, maxLooks),
+	}
 	if d, ok := disk.(*Dir); ok && d.isLocal() {
 		w.local = d
 	}
@@ -76,9 +84,32 @@ func (w *Watchdog) shuns(path string) bool {
 // Hangs reports whether a read of a file would now fail with ErrStalled.
 func (w *Watchdog) Hangs(path string) bool { return w.stalled.Load() && w.shuns(path) }
 
-// look makes a call that changes nothing, and leaves it behind if it takes too long.
+// awaitPlace reports whether a read has got a place at the disk in time.
+func (w *Watchdog) awaitPlace(ticker *time.Ticker) bool {
+	for range readTicks {
+		select {
+		case w.looking <- struct{}{}:
+			ticker.Reset(readTick) // the wait is not held against the file
+			return true
+		case <-ticker.C:
+		}
+	}
+	return false
+}
+
+// look makes a call that changes nothing, and leaves it behind if it takes too long. Its place then
+// goes to the next read, which is made only if its own file is still worth trying.
 func look[T any](w *Watchdog, path string, call func() (T, error)) (T, error) {
 	var result, none T
+	if w.shuns(path) {
+		return none, ErrStalled
+	}
+	ticker := time.NewTicker(readTick)
+	defer ticker.Stop()
+	if !w.awaitPlace(ticker) {
+		return none, ErrStalled
+	}
+	defer func() { <-w.looking }()
 	if w.shuns(path) {
 		return none, ErrStalled
 	}
@@ -88,8 +119,6 @@ func look[T any](w *Watchdog, path string, call func() (T, error)) (T, error) {
 		result, err = call()
 		done <- err
 	}()
-	ticker := time.NewTicker(readTick)
-	defer ticker.Stop()
 	for range readTicks {
 		select {
 		case err := <-done:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,4 +101,59 @@ func TestAHungWriteIsWaitedForAndNoOtherIsBegun(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A countingDisk counts the calls to Open that have begun.
+type countingDisk struct {
+	store.Disk
+	opens atomic.Int64
+}
+
+func (d *countingDisk) Open(path string) (store.File, error) {
+	d.opens.Add(1)
+	return d.Disk.Open(path)
+}
+
+// Each read that reaches a hung disk holds a thread.
+func TestFewOfAThousandReadsReachAHungDiskAndAllAreGivenUpInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.New(1 << 20)
+		counted := &countingDisk{Disk: disk.Mount()}
+		watched := store.Watch(counted)
+		defer disk.Hang("")()
+		var readers sync.WaitGroup
+		for i := range 1000 {
+			readers.Go(func() {
+				began := time.Now()
+				err := store.ReadFull(watched, fmt.Sprint(i), make([]byte, 1), 0)
+				if waited := time.Since(began); !errors.Is(err, store.ErrStalled) || waited > 5*time.Second && i < 64 || waited > 10*time.Second {
+					t.Errorf("read %d gave %v after %v", i, err, waited)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		readers.Wait()
+		if counted.opens.Load() > 70 {
+			t.Errorf("%d reads reached the disk", counted.opens.Load())
+		}
+	})
+}
+
+func TestReadsThatFindNoPlaceAtADiskAreMadeWhenItMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := storetest.New(1 << 20)
+		floor := open(t, disk.Mount(), 1<<20)
+		rec, content := mustSave(t, floor, 1, 100)
+		time.AfterFunc(4*time.Second, disk.Hang("floor/"))
+		var readers sync.WaitGroup
+		for range 500 {
+			readers.Go(func() {
+				got, err := floor.Chunk(rec, 0)
+				if !bytes.Equal(got, content) {
+					t.Errorf("a read gave %v", err)
+				}
+			})
+		}
+		readers.Wait()
+	})
 }

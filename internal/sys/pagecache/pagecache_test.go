@@ -17,14 +17,14 @@ func TestReadAtGivesTheFilesOwnBytesAndErrors(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := make([]byte, 4)
-	if err := ReadAt(file, p, 3); err != nil || string(p) != "3456" {
+	if err := NewReader().ReadAt(file, p, 3); err != nil || string(p) != "3456" {
 		t.Errorf("read %q, with the error %v", p, err)
 	}
-	if err := ReadAt(file, p, 8); err != io.EOF {
+	if err := NewReader().ReadAt(file, p, 8); err != io.EOF {
 		t.Errorf("a read past the end gave %v", err)
 	}
 	file.Close()
-	if err := ReadAt(file, p, 0); !errors.Is(err, os.ErrClosed) {
+	if err := NewReader().ReadAt(file, p, 0); !errors.Is(err, os.ErrClosed) {
 		t.Errorf("a closed file gave %v", err)
 	}
 }

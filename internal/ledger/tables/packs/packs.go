@@ -70,6 +70,7 @@ type Folder struct {
 	dir    *os.File // which is locked
 	anchor durable.Anchor
 	bytes  atomic.Int64
+	reader *pagecache.Reader
 
 	writing sync.Mutex // is taken before mu
 	packs   []*pack
@@ -97,7 +98,7 @@ func Open(path string) (*Folder, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
-	f := &Folder{dir: dir, anchor: durable.AnchorOf(filepath.Join(path, suffix)), places: map[Hash]place{}}
+	f := &Folder{dir: dir, anchor: durable.AnchorOf(filepath.Join(path, suffix)), reader: pagecache.NewReader(), places: map[Hash]place{}}
 	for _, file := range files {
 		if strings.HasSuffix(file.Name(), suffix) {
 			f.strays = append(f.strays, file.Name())
@@ -143,7 +144,7 @@ func (f *Folder) ReadAt(page Hash, part []byte, offset uint32) error {
 		if at.pack == nil {
 			return ErrAbsent
 		}
-		err := pagecache.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))
+		err := f.reader.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))
 		switch {
 		case err == nil:
 			return nil
