@@ -115,6 +115,7 @@ func (b *box) measureDelivery(p *metrics.Page) {
 	p.Counter("fetch_hedges_total", "Second requests made because the first was late.", uint64(fetched.Hedges))
 	p.Counter("fetch_bad_chunks_total", "Chunks from other boxes that failed verification.", uint64(fetched.BadChunks))
 	p.Counter("fetch_failures_total", "Chunks that could not be found.", uint64(fetched.Failures))
+	p.Gauge("read_ahead_bytes", "Memory for chunks that were fetched ahead of their readers.", float64(b.delivery.Fetcher.ReadAheadBytes()))
 
 	p.Gauge("lag_seconds", "How long work that is ready has lately waited to run.", b.liveness.Lag().Seconds())
 	p.Counter("reads_shed_total", "Reads turned away because the box was overloaded.", uint64(b.delivery.Reader.Gate.Shed()))

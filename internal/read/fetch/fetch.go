@@ -8,7 +8,6 @@ package fetch
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/keep"
@@ -91,8 +90,7 @@ type Fetcher struct {
 	self  roster.Member
 	born  time.Time
 	crowd *crowd
-	// readAhead counts the chunks that streams have asked for and not yet yielded.
-	readAhead atomic.Int64
+	ahead readAhead
 	// life ends with Run.
 	life context.Context
 	stop context.CancelFunc

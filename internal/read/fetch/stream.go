@@ -27,8 +27,6 @@ const (
 	siteAheadChunks = 8
 	// shallowChunks is 2 MiB, and covers most reads, which are asked for whole. What lies beyond gives way to them.
 	shallowChunks = 32 + object.PieceChunks
-	// boxReadAheadChunks bounds what slow clients can pin in memory, at 32 MiB. Past that, a stream goes on with just a chunk ahead.
-	boxReadAheadChunks = 512
 	// retryPause is the least time between a patient read's tries for a chunk, and busyPause the time if no event can say when to try.
 	retryPause = 250 * time.Millisecond
 	busyPause  = time.Second
@@ -66,12 +64,13 @@ type stream struct {
 	err   error  // why the ChunkHashes didn't come
 	// atHand is the Want's.
 	atHand func()
+	share
 }
 
-// A slot is a chunk that is about to be yielded. If it is neither pending nor has a result, it is on the disk.
+// A slot is a chunk that is about to be yielded. If it is neither pending nor has a result, it is on the disk, or was dropped.
 type slot struct {
-	pending bool
-	result  machine.Result
+	pending, isDropped bool
+	result             machine.Result
 }
 
 // Read starts a client's read of a span that is not empty. It returns the first bytes, where they were, and the rest if
@@ -160,15 +159,11 @@ func (s *stream) Next() ([]byte, error) {
 
 // Close implements api.Body. Chunks that nobody else waits for are called off.
 func (s *stream) Close() {
-	s.f.readAhead.Add(int64(s.next - s.asked))
 	if s.next == s.asked {
 		return
 	}
 	s.f.step(func(time.Duration) {
-		for i := range s.slots {
-			s.f.machine.Leave(s, s.rec.Version, s.next+i)
-		}
-		s.f.machine.Leave(s, s.rec.Version, machine.ChunkHashes)
+		s.dropLocked()
 		s.slots = nil
 		s.asked = s.next
 	})
@@ -179,7 +174,7 @@ func (s *stream) deliver(r machine.Result) {
 		s.err = r.Err
 	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
 		r.Ref = r.Ref.Hold() // which take passes on
-		s.slots[i] = slot{result: r}
+		s.setLocked(i, slot{result: r})
 		s.tellIfAtHandLocked()
 	}
 	if r.Chunk == s.next || s.err != nil {
@@ -191,7 +186,7 @@ func (s *stream) deliver(r machine.Result) {
 }
 
 func (s *stream) tellIfAtHandLocked() {
-	isAway := func(slot slot) bool { return slot.pending || slot.result.Err != nil }
+	isAway := func(slot slot) bool { return slot.pending || slot.isDropped || slot.result.Err != nil }
 	if s.atHand != nil && s.asked == s.end && !slices.ContainsFunc(s.slots, isAway) {
 		s.atHand()
 	}
@@ -221,15 +216,16 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 			defer s.pop()
 			return clip(data, s.next, s.span), source, nil
 		}
-		// With no error, the copy that was here is corrupt, or has just dissolved.
+		// With no error, the chunk was dropped, or the copy that was here is corrupt or has just dissolved.
 		if err != nil && !s.outwait(err, began.Add(s.patience)) {
 			return buffer.Bytes{}, "", err
 		}
 		hashes, _ := s.f.Cache.ChunkHashes(s.rec)
 		s.f.step(func(now time.Duration) {
 			s.err = nil
+			s.f.reclaimLocked(now)
 			for i, slot := range s.slots {
-				if i == 0 || slot.result.Err != nil {
+				if i == 0 || slot.result.Err != nil || slot.isDropped && s.mayRegainLocked(i) {
 					s.wantLocked(s.next+i, hashes, now)
 				}
 			}
@@ -253,6 +249,7 @@ func (s *stream) outwait(failure error, deadline time.Time) bool {
 func (s *stream) await() (machine.Result, error) {
 	for {
 		s.f.mu.Lock()
+		s.returnLocked()
 		slot := s.slots[0]
 		err := s.err
 		s.f.mu.Unlock()
@@ -272,12 +269,12 @@ func (s *stream) await() (machine.Result, error) {
 }
 
 func (s *stream) pop() {
-	s.f.readAhead.Add(-1)
 	s.f.mu.Lock()
 	defer s.f.mu.Unlock()
-	s.slots[0] = slot{}
+	s.setLocked(0, slot{})
 	s.slots = s.slots[1:]
 	s.next++
+	s.goToClientLocked()
 }
 
 // window is how many chunks to have asked for, beyond those that have been yielded.
@@ -299,9 +296,12 @@ func (s *stream) fill() {
 	from := s.asked
 	to := (s.next + window + object.PieceChunks - 1) / object.PieceChunks * object.PieceChunks
 	_, startEnd := s.span.Start().Chunks()
-	if s.f.readAhead.Load() > boxReadAheadChunks || s.f.Admission.Limited() {
-		window = 2
-		to = max(startEnd, s.next+2)
+	if s.asked == s.end || s.asked-s.next > window*3/4 {
+		return
+	}
+	if most := s.mostAhead(); most < window {
+		window = most
+		to = max(startEnd, s.next+most)
 	}
 	to = min(to, s.end)
 	if to <= from || s.asked-s.next > window*3/4 {
@@ -324,7 +324,6 @@ func (s *stream) fill() {
 	if s.client && to == s.end {
 		next = s.f.nextRange(s.rec, s.span)
 	}
-	s.f.readAhead.Add(int64(to - from))
 	s.f.step(func(now time.Duration) {
 		s.slots = append(s.slots, make([]slot, to-from)...)
 		s.asked = to
@@ -339,7 +338,7 @@ func (s *stream) fill() {
 }
 
 func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Duration) {
-	s.slots[chunk-s.next] = slot{pending: true}
+	s.setLocked(chunk-s.next, slot{pending: true})
 	priority := s.priority(chunk)
 	direct := !s.client || s.late && priority == machine.Start
 	want := machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: priority, Direct: direct, From: s.from}
