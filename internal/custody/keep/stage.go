@@ -129,8 +129,11 @@ func (st *stage) install(rec object.Record, place ledger.Place) error {
 
 // rename syncs the file and moves it. The caller syncs its new folder.
 func (st *stage) rename(to string) error {
-	if err := st.out.Sync(); err != nil {
-		return err
+	if st.err == nil { // after a failed sync, a later one proves nothing
+		st.err = st.out.Sync()
+	}
+	if st.err != nil {
+		return st.err
 	}
 	return st.noteRename(st.shelf.disk.Rename(st.path, to))
 }

@@ -65,14 +65,5 @@ func (d *Dir) uncache(name string) {
 // unitBytes is the size of the blocks that a file system counts in.
 func unitBytes(s *unix.Statfs_t) int64 { return int64(cmp.Or(s.Frsize, s.Bsize)) }
 
-// syncFileSystem syncs all of the file system that has a folder, and reports whether it has. One that
-// asks a server may not pass that request on.
-func (d *Dir) syncFileSystem(folder string) bool {
-	f, err := d.open(folder, unix.O_RDONLY)
-	if err != nil {
-		return false
-	}
-	defer f.Close()
-	var s unix.Statfs_t
-	return unix.Fstatfs(int(f.Fd()), &s) == nil && isLocalKind(uint32(s.Type)) && unix.Syncfs(int(f.Fd())) == nil
-}
+// WriteBack implements backWriter.
+func (d *Dir) WriteBack() { _ = d.anywhere("syncfs", ".", unix.Syncfs) }

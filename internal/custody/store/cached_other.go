@@ -11,5 +11,3 @@ func (*Dir) uncache(string) {}
 func (*Dir) isLocal() bool { return false }
 
 func unitBytes(s *unix.Statfs_t) int64 { return int64(s.Bsize) }
-
-func (*Dir) syncFileSystem(string) bool { return false }

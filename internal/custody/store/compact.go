@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// compact frees each segment that is over half garbage, or was left short. first is called before any is removed.
+// compact frees each segment that is over half garbage, was left short, or has failed a sync. first is called before any is removed.
 func (l *sidecarLog) compact(first func() error) error {
 	sparse := l.sparseSegments()
 	if len(sparse) == 0 {
@@ -33,7 +33,8 @@ func (l *sidecarLog) sparseSegments() (sparse []uint32) {
 	defer l.mu.Unlock()
 	for segment, live := range l.liveBytes {
 		isActive := l.active != nil && segment == l.last
-		if !isActive && live < segmentBytes/2 && !slices.Contains(l.damaged, segment) {
+		isWorthMoving := live < segmentBytes/2 || slices.Contains(l.doubted, segment)
+		if !isActive && isWorthMoving && !slices.Contains(l.damaged, segment) {
 			sparse = append(sparse, segment)
 		}
 	}
@@ -80,6 +81,7 @@ func (l *sidecarLog) evacuate(segment uint32) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	delete(l.liveBytes, segment)
+	l.doubted = slices.DeleteFunc(l.doubted, func(other uint32) bool { return other == segment })
 	return nil
 }
 

@@ -50,6 +50,8 @@ type logSegment struct {
 	size int64
 	// renames counts the copies that are being given their names. None begins once isSettling is set.
 	renames sync.WaitGroup
+	// isDoubted is set if a sync has failed since any of its files was last written.
+	isDoubted atomic.Bool
 
 	// These are guarded by copyLog.mu.
 	isSettling bool

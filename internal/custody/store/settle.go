@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxSyncedSingly is how many of a folder's files are synced one by one. For more, one sync of
-	// the file system is cheaper, though it writes other files' changes too.
+	// maxSyncedSingly is how many files are written out by their own syncs. For more, it is cheaper to
+	// have the file system write all its changes first.
 	maxSyncedSingly = 64
 	// renameWait is how long a settling waits for the copies that have just been logged to get their names.
 	renameWait = 100 * time.Millisecond
@@ -91,14 +91,8 @@ func (l *copyLog) settleSegment(segment *logSegment) error {
 		return err
 	}
 	l.rewriteFailed(segment)
-	byFolder := map[string][]*Move{}
-	for _, m := range segment.moves {
-		byFolder[path.Dir(m.To)] = append(byFolder[path.Dir(m.To)], m)
-	}
-	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
-		if err := l.syncFolder(folder, byFolder[folder]); err != nil {
-			return err
-		}
+	if err := l.syncFiles(segment.moves); err != nil {
+		return err
 	}
 	l.faults.note(l.syncSidecars()) // a copy can do without
 	if err := unlessMissing(l.disk.Remove(segment.path)); err != nil {
@@ -142,10 +136,13 @@ func syncUnrenamed(segment *logSegment) {
 	_ = syncs.Wait()
 }
 
-// rewriteFailed writes again, from the log, each file that an earlier settling failed to sync. A
-// kernel gives up the writes that it has reported as failed, so a second sync alone would succeed without them.
+// rewriteFailed writes again, from the log, each file whose writes may have failed. A kernel gives
+// up the writes that it has reported as failed, so a second sync alone would succeed without them.
 func (l *copyLog) rewriteFailed(segment *logSegment) {
-	failed := slices.DeleteFunc(slices.Clone(segment.moves), func(m *Move) bool { return m.failure == nil })
+	failed := slices.Clone(segment.moves)
+	if !segment.isDoubted.Swap(false) {
+		failed = slices.DeleteFunc(failed, func(m *Move) bool { return m.failure == nil })
+	}
 	if len(failed) == 0 {
 		return
 	}
@@ -159,22 +156,43 @@ func (l *copyLog) rewriteFailed(segment *logSegment) {
 	}
 }
 
-// syncFolder makes some files of one folder durable. A file that fails or is out of sight while its
-// folder is sound is given up, and its owner is told, so that one bad file keeps no other in the log.
-func (l *copyLog) syncFolder(folder string, moves []*Move) error {
-	if len(moves) <= maxSyncedSingly || !l.syncFileSystem(folder) {
-		var syncs errgroup.Group
-		syncs.SetLimit(maxFileSyncs / 2) // which leaves some for the log
-		for _, m := range moves {
-			syncs.Go(func() error {
-				m.failure = cmp.Or(m.failure, l.disk.syncFile(m.To))
-				return nil
-			})
-		}
-		_ = syncs.Wait() // none fails
+// doubtAll has every file that is now logged written again before it is settled. A kernel keeps a
+// file's failure only while it has the file in memory, so one failure puts the others in doubt.
+func (l *copyLog) doubtAll() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, segment := range l.ended {
+		segment.isDoubted.Store(true)
 	}
-	if err := unlessMissing(l.disk.SyncDir(folder)); err != nil {
-		return err
+	if l.active != nil {
+		l.active.isDoubted.Store(true)
+	}
+}
+
+// syncFiles makes some files and their names durable. Only a file's own sync vouches for it. A file that fails or is out
+// of sight while its folder is sound is given up, and its owner is told, so that one bad file keeps no other in the log.
+func (l *copyLog) syncFiles(moves []*Move) error {
+	if len(moves) > maxSyncedSingly {
+		l.writeBack()
+	}
+	folders := map[string]bool{}
+	var syncs errgroup.Group
+	syncs.SetLimit(maxFileSyncs / 2) // which leaves some for the log
+	for _, m := range moves {
+		folders[path.Dir(m.To)] = true
+		syncs.Go(func() error {
+			err := l.disk.syncFile(m.To)
+			m.failure = cmp.Or(m.failure, err)
+			return unlessMissing(err)
+		})
+	}
+	if syncs.Wait() != nil {
+		l.doubtAll()
+	}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		if err := unlessMissing(l.disk.SyncDir(folder)); err != nil {
+			return err
+		}
 	}
 	for _, m := range moves {
 		if m.failure == nil {
@@ -243,22 +261,27 @@ func (w *Watchdog) syncFile(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// syncFileSystem syncs the whole file system that has a folder, and reports whether it has in time. It needs the settlers' turn.
-func (l *copyLog) syncFileSystem(folder string) bool {
-	if l.disk.local == nil || time.Now().Before(l.fileSystemRestEnds) || !l.isSyncingFileSystem.CompareAndSwap(false, true) {
-		return false
+// A backWriter is a Disk that can write all its changes at once, after which a file's sync has little to do.
+type backWriter interface {
+	// WriteBack proves nothing about any file: Linux reports a failure to only one such call, whoever makes it.
+	WriteBack()
+}
+
+// writeBack waits a while for the disk to write all its changes. It needs the settlers' turn.
+func (l *copyLog) writeBack() {
+	disk, canWriteBack := l.disk.Disk.(backWriter)
+	if !canWriteBack || time.Now().Before(l.fileSystemRestEnds) || !l.isSyncingFileSystem.CompareAndSwap(false, true) {
+		return
 	}
-	synced := make(chan bool, 1)
+	done := make(chan struct{})
 	go func() {
-		isSynced := l.disk.local.syncFileSystem(folder)
+		disk.WriteBack()
 		l.isSyncingFileSystem.Store(false)
-		synced <- isSynced
+		close(done)
 	}()
 	select {
-	case isSynced := <-synced:
-		return isSynced
+	case <-done:
 	case <-time.After(fileSystemWait):
 		l.fileSystemRestEnds = time.Now().Add(fileSystemRest)
-		return false
 	}
 }

@@ -48,6 +48,8 @@ type sidecarLog struct {
 	activeBytes uint32
 	isUnsynced  bool
 	last        uint32 // the highest segment's number
+	// doubted are the segments that have failed a sync, so that only memory may have their last frames.
+	doubted []uint32
 
 	mu sync.Mutex // held while a slot changes, and never across I/O
 	// liveBytes has every segment, and how much of it the slots point to.
@@ -184,6 +186,7 @@ func (l *sidecarLog) syncActive() error {
 	l.isUnsynced = false
 	err := l.active.Sync()
 	if err != nil {
+		l.doubted = append(l.doubted, l.last)
 		l.endSegment() // after a failed sync, a later one proves nothing
 	}
 	return err

@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/sys/blocking"
 	"harborline.example/tidewater/internal/sys/durable"
+	"harborline.example/tidewater/internal/sys/pagecache"
 )
 
 // A frame's header is the payload's length, and then a checksum.
@@ -65,6 +66,7 @@ func openAndCut(path string, visit func(Place, []byte) bool, beforeCut func(*Fil
 	if err != nil {
 		return nil, err
 	}
+	pagecache.Drop(file) // memory may have frames whose sync failed, and which no later sync would write
 	f := &File{file: file}
 	if err := f.scan(visit, beforeCut); err != nil {
 		return nil, errors.Join(fmt.Errorf("reading %s: %w", path, err), file.Close())
