@@ -84,3 +84,23 @@ Not built:
 
 - **A voter that stands aside** for as long as it has a seat. That would end its relaying, leads and new floor copies with one switch. But heirs are chosen among boxes that don't, and its warm connections would stay.
 - **A process and port of its own.** Only that, or a box that is no trusted holder, can make a voter's handshakes constant. No measurement yet shows Raft late for want of it: the lead did not move in any of these runs.
+
+## A steward is judged by its result
+
+"That steward alone" was wrong. A trusted box that restarted every 12 s kept its office, and never finished a grace, so a third of the versions stayed on two copies.
+
+| option | why not, or what it costs |
+| --- | --- |
+| The leader wants a whole grace of uptime. | It mends the restart, and not a steward that reaches only voters. |
+| A report that has changed nothing within a grace goes to the next steward, which then begins. | By the timers, 10 s to notice, 15 to report, 30 to wait and 15 to probe: 70 s, where 60 are promised. |
+| **Two stewards probe from the first report on, and one more joins for each grace.** | Built. Twice the probes, second opinions and roll calls, and each steward's merged list goes to all the others. |
+
+The fear that two judges would take turns was right, and takes three rules. A record and a return each rest on a probe since the ledger last changed its word.
+The second opinions are those of the box's own first stewards. And a report counts for no more silence than has passed since the steward heard the box itself:
+without that, outages of 18 s caused copies in 5 runs of 10, since a reporter may join two of them.
+
+Planning has no such wait, so the others just take turns. What they see another steward begin in an outage is charged to their own rate, so the network's stays as it was.
+
+The test with a steward that reaches only stewards still failed, because that box was also chosen as a stand-in, and sat on its copysets for a minute. Now it gives them up in 5 s.
+
+Still the first steward's alone: evening out disks, dropping empty copysets, and conducting an upgrade. None has a deadline.

@@ -12,6 +12,14 @@ const mostStewards = 3
 // Stewards lists the present ones, with the planner first.
 func (n *Network) Stewards() []roster.Box { return n.stewardsOf(n.Log) }
 
+// KeepStewards leaves the present ones in office whatever befalls them, as a leader does while they answer it now and then.
+func (n *Network) KeepStewards() {
+	stewards := n.Stewards()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.keptStewards = stewards
+}
+
 // stewardsOf lists the first trusted boxes that are running, follow a log, and are on the larger
 // side of any cut. With none it has one empty name, as a ledger has before its first election.
 func (n *Network) stewardsOf(log *Log) (stewards []roster.Box) {
@@ -20,6 +28,9 @@ func (n *Network) stewardsOf(log *Log) (stewards []roster.Box) {
 	log.mu.Unlock()
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.keptStewards != nil {
+		return n.keptStewards
+	}
 	for _, m := range members.Members() {
 		b := n.boxes[m.Box]
 		isRunning := b != nil && b.view.net.Context().Err() == nil && !n.paused[m.Box]

@@ -53,6 +53,8 @@ type Network struct {
 	paused    map[roster.Box]bool
 	downlinks map[roster.Box]*Link
 	uplinks   map[roster.Box]*Link
+	// keptStewards is set by KeepStewards.
+	keptStewards []roster.Box
 }
 
 // A Box is one run of a box.

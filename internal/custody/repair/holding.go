@@ -33,6 +33,8 @@ type holding struct {
 	complaint complaint
 	// progress is as of when the holding last got anywhere, and shortProgress as of when it last did so at speed.
 	progress, shortProgress progress
+	// cutOffProgress is as of when it last got anywhere, or heard a source.
+	cutOffProgress progress
 	// bytesToHalf is how much more a pass must fetch to have half of the copyset. It is set only if copies are short.
 	bytesToHalf int64
 	// isSlow says that the pass has long been short of that, while little has come.

@@ -13,7 +13,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// A box reports silence only to its own steward. That merges all that it is told in a tick, and
+// A box reports silence to one steward. That merges all that it is told in a tick, and
 // passes it to the others. So a steward hears from its share of the boxes, however many are silent.
 
 // passOnSilence runs on each trusted box. It also wakes the planner when another steward has had
@@ -40,13 +40,10 @@ func (rp *Repairer) passOnSilence(ctx context.Context) {
 		}
 		lastStewards = stewards
 		lastSilent = silent
-		concerned := map[roster.Box]bool{}
-		for _, box := range merged {
-			concerned[stewardOf(box, stewards)] = true
-		}
-		delete(concerned, rp.self.Box)
-		for steward := range concerned {
-			// It gets the whole list, since a ward's grace depends on which co-holders are silent.
+		for _, steward := range stewards {
+			if len(merged) == 0 || steward == rp.self.Box {
+				continue
+			}
 			// If this fails, the boxes repeat their reports.
 			passing.Go(func() { _, _ = call[nothing](ctx, rp, steward, peer.KindSilence, merged, probeTimeout) })
 		}
@@ -80,14 +77,19 @@ func (rp *Repairer) takeSilence(from roster.Box, silent map[roster.Box]object.Co
 	}
 }
 
-// noteReported remembers that some boxes are said to be silent, and looks into those that are wards.
+// noteReported remembers that some boxes are said to be silent, and looks into those that it judges.
 func (rp *Repairer) noteReported(boxes []roster.Box) {
-	isWard := rp.wardTest()
+	rankFor := rp.ranks()
 	for _, box := range boxes {
 		rp.mu.Lock()
-		rp.coHolderLocked(box).reported = time.Now()
+		co := rp.coHolderLocked(box)
+		if time.Since(co.reported) > 2*lookIntoFor { // a box may give every other report to a steward that drops it
+			co.firstReported = time.Now()
+		}
+		co.reported = time.Now()
+		isJudge := rankFor(box).judges(co)
 		rp.mu.Unlock()
-		if isWard(box) {
+		if isJudge {
 			rp.lookInto(box)
 		}
 	}

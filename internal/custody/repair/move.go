@@ -65,7 +65,7 @@ func (rp *Repairer) HandOn(ctx context.Context, rec object.Record, to roster.Box
 
 // recordMove is the part of the destination's steward, which alone counts that box's room.
 func (rp *Repairer) recordMove(ctx context.Context, from roster.Box, request moveRequest) (nothing, error) {
-	if !rp.isSteward() || !rp.wardTest()(request.To) || !rp.allowRequest(from) {
+	if !rp.isSteward() || rp.ranks()(request.To) > 0 || !rp.allowRequest(from) {
 		return nothing{}, errNotOnDuty
 	}
 	members := rp.cfg.Ledger.Roster()

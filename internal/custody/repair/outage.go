@@ -27,20 +27,27 @@ func (p *planner) paceOutage(plan []object.Assignment, layout custody.Layout) (p
 	if !p.isOutage() {
 		return plan
 	}
-	owed := max(time.Until(p.outagePaidAt), -planInterval)
+	owed := p.outageDebt()
 	for _, a := range plan {
-		set := p.copyset(a.Copyset)
-		switch {
-		case len(paced) == maxChanges:
-		case !canWait(set, layout):
+		cost := outageCost(p.copyset(a.Copyset), layout)
+		if len(paced) < maxChanges && (cost == 0 || owed < 0) {
 			paced = append(paced, a)
-		case owed < 0:
-			paced = append(paced, a)
-			owed += time.Duration(max(set.Bytes, leastOutageBytes)) * (time.Second / outageBytesPerS)
+			owed += cost
 		}
 	}
 	p.outagePaidAt = time.Now().Add(owed)
 	return paced
+}
+
+// outageDebt is negative while more repairs may begin. Up to planInterval of the rate can be saved up.
+func (p *planner) outageDebt() time.Duration { return max(time.Until(p.outagePaidAt), -planInterval) }
+
+// outageCost is how long a copyset's repair takes at that rate, or zero if it must not wait.
+func outageCost(set object.Copyset, layout custody.Layout) time.Duration {
+	if !canWait(set, layout) {
+		return 0
+	}
+	return time.Duration(max(set.Bytes, leastOutageBytes)) * (time.Second / outageBytesPerS)
 }
 
 // canWait reports whether a copyset lacks only one silent holder, and is still in two sites.

@@ -14,7 +14,9 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// The first steward alone gives copysets their holders. It keeps nothing that its successor would miss.
+// The first steward, the planner, gives copysets their holders. It keeps nothing that its successor would miss.
+// Any other steward does so too once a need has waited for its turn, or when a box has turned to it. An assignment names
+// the state that it changes, so of two for one copyset only the first counts.
 
 const (
 	// It goes over the copysets every planInterval, and when there is news, but rests for planRest and planRestPerCopyset after each time.
@@ -39,6 +41,7 @@ type planner struct {
 	gaveUp     map[roster.Box]time.Time
 	emptySince map[object.CopysetID]time.Time
 	rollCalled time.Time
+	backlog    backlog
 	// silentSince is when this box first saw each silence in the ledger, or zero if that was at its start.
 	silentSince map[roster.Box]time.Time
 	// outagePaidAt is when the repairs that have been begun in an outage will have had their time.
@@ -50,14 +53,15 @@ type planner struct {
 	nextBalance, nextIdleBalance time.Time
 }
 
-// workAsSteward records which of this box's wards are silent, and plans if it is the planner.
+// workAsSteward records which of this box's wards are silent, and plans what is its to plan.
 func (rp *Repairer) workAsSteward(ctx context.Context) {
 	p := planner{Repairer: rp, gaveUp: map[roster.Box]time.Time{}, nextIdleBalance: time.Now().Add(idleBalanceInterval)}
 	p.noteDisks()
-	for rp.self.Trusted && sleep.OrWake(ctx, planInterval, rp.planWake) {
+	for rp.self.Trusted && sleep.OrWake(ctx, p.untilNextPass(), rp.planWake) {
 		p.noteDisks()
 		p.noteSilences()
 		if !rp.isSteward() {
+			p.backlog = backlog{}
 			continue
 		}
 		sets := rp.cfg.Ledger.Copysets()
@@ -76,6 +80,9 @@ func (p *planner) record(ctx context.Context, change object.CustodyChange) {
 	change.Dropped = change.Dropped[:min(len(change.Dropped), maxChanges)]
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	for _, a := range change.Assignments {
+		delete(p.backlog.waiting, a.Copyset)
+	}
 	err := p.cfg.Ledger.ChangeCustody(ctx, change)
 	if len(change.Silent)+len(change.Returned) > 0 || err != nil {
 		p.cfg.Log.Info("recording who holds what", "silent", change.Silent, "returned", change.Returned, "copysets", len(change.Assignments), "err", err)
@@ -89,16 +96,10 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 		p.rollCalled = time.Now()
 		p.callRoll(sets, silent)
 	}
-	if !p.isPlanner() {
-		return change
-	}
 	p.noteHandovers(sets)
 	layout := custody.Layout{Roster: p.cfg.Ledger.Roster(), Fill: custody.FillOf(sets), Silent: silent, Unwilling: p.isUnwilling, Reluctant: p.isReluctant}
 	vacated, givenUp := p.acceptResignations(sets)
-	moves := p.paceOutage(layout.Plan(sets), layout)
-	if len(moves) == 0 {
-		moves = p.splitLastCopies(layout, sets)
-	}
+	moves := p.planBacklog(layout, sets)
 	layout = layout.WithoutReluctant()
 	for _, r := range givenUp {
 		untried := layout
@@ -108,15 +109,31 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 			moves = append(moves, a)
 		}
 	}
-	if len(moves) == 0 && !p.isOutage() {
+	isPlanner := p.cfg.Ledger.Stewards()[0] == p.self.Box
+	if isPlanner && len(moves) == 0 && !p.isOutage() {
 		moves = layout.Shed(sets)
-	}
-	if len(moves) == 0 && !p.isOutage() {
-		moves = p.balance(layout, sets)
+		if len(moves) == 0 {
+			moves = p.balance(layout, sets)
+		}
 	}
 	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
-	change.Dropped = p.longEmpty(sets)
+	if isPlanner {
+		change.Dropped = p.longEmpty(sets)
+	}
 	return change
+}
+
+// planBacklog finds holders for the copysets that need them, if it is this box's turn.
+func (p *planner) planBacklog(layout custody.Layout, sets []object.Copyset) []object.Assignment {
+	p.noteBacklog(layout, sets)
+	if p.untilTurn() > 0 {
+		return nil
+	}
+	moves := p.paceOutage(layout.Plan(sets), layout)
+	if len(moves) == 0 {
+		return p.splitLastCopies(layout, sets)
+	}
+	return moves
 }
 
 // splitLastCopies uses room that is too scattered for whole copysets, for those that are down to one holder. It reads only a few in one pass.

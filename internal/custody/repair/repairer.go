@@ -2,7 +2,7 @@
 // of those, scrubs what it has, and lets go of any other copy once the holders vouch for theirs.
 //
 // It also watches its co-holders, and tells a steward of any that falls silent. On a steward it
-// judges such reports, and on the first steward it gives copysets their holders.
+// judges such reports, and gives copysets their holders.
 package repair
 
 import (

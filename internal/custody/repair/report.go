@@ -11,27 +11,12 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
-	"harborline.example/tidewater/internal/transport/peer"
 )
-
-// repeatReportAfter is how long a box waits before it tells the same steward the same thing again.
-const repeatReportAfter = 10 * time.Second
 
 // reportAfter is how long a silence lasts before a steward is told, so that restarts and short
 // cuts cost it nothing.
 // It counts that much of the grace as gone, and times the rest by its own probes.
 const reportAfter = 15 * time.Second
-
-// dialAfter is how long a box has had things to report when it dials a steward, in case a relay
-// is dropping its letters.
-const dialAfter = 2*custody.ShortestGrace - reportAfter
-
-// dialStagger is this box's further wait, which keeps the whole network to a fixed rate of dials.
-func (rp *Repairer) dialStagger() time.Duration {
-	const perBox = 25 * time.Millisecond
-	boxes := uint64(len(rp.cfg.Ledger.Roster().Members()))
-	return time.Duration(roster.Score(rp.self.Box, 0)%(boxes+1)) * perBox
-}
 
 // A report is a KindCustodyReport request: what a box would have a steward know. The steward
 // takes its word only about itself.
@@ -54,46 +39,18 @@ func (r report) equals(other report) bool {
 
 // reportToStewards tells this box's steward who is silent, and the planner all the rest.
 func (rp *Repairer) reportToStewards(ctx context.Context) {
-	var ofSilence, toPlanner correspondence
+	ofSilence := correspondence{patience: repeatReportAfter, raised: map[matter]raising{}}
+	toPlanner := correspondence{patience: custody.UsualGrace, raised: map[matter]raising{}}
 	for sleep.Tick(ctx, watchTick) {
 		if !rp.hasCopysets() || !rp.cfg.Ledger.HasLeader() {
 			continue
 		}
 		r := rp.report()
 		stewards := rp.cfg.Ledger.Stewards()
-		rp.correspond(ctx, &ofSilence, stewardOf(rp.self.Box, stewards), stewards, report{Silent: r.Silent})
+		rp.correspond(ctx, &ofSilence, rankStewards(rp.self.Box, stewards), report{Silent: r.Silent})
 		r.Silent = nil
-		rp.correspond(ctx, &toPlanner, stewards[0], stewards, r)
+		rp.correspond(ctx, &toPlanner, stewards, r)
 	}
-}
-
-// A correspondence is what a box has last told one steward.
-type correspondence struct {
-	told     report
-	stewards []roster.Box
-	sent     time.Time
-	// undialled is since when it has had things to report, and has not called directly.
-	undialled time.Time
-}
-
-// correspond repeats a report until the ledger shows it, so it ignores a failure.
-func (rp *Repairer) correspond(ctx context.Context, c *correspondence, to roster.Box, stewards []roster.Box, r report) {
-	if r.size() == 0 || c.undialled.IsZero() {
-		c.undialled = time.Now()
-	}
-	isRepeat := r.equals(c.told) && slices.Equal(stewards, c.stewards)
-	if r.size() == 0 || isRepeat && time.Since(c.sent) < repeatReportAfter {
-		return
-	}
-	if time.Since(c.undialled) < dialAfter+rp.dialStagger() {
-		_ = rp.writeTo(ctx, to, peer.KindCustodyReport, r, probeTimeout)
-	} else {
-		_, _ = call[nothing](ctx, rp, to, peer.KindCustodyReport, r, probeTimeout)
-		c.undialled = time.Now()
-	}
-	c.told = r
-	c.stewards = stewards
-	c.sent = time.Now()
 }
 
 func (rp *Repairer) report() report {
@@ -133,8 +90,7 @@ type part struct {
 }
 
 func (rp *Repairer) takeReport(ctx context.Context, from roster.Box, r report) (nothing, error) {
-	isForPlanner := r.size() > len(r.Silent)
-	if !rp.isSteward() || isForPlanner && !rp.isPlanner() || r.size() > 2*maxCopysetsListed {
+	if !rp.isSteward() || r.size() > 2*maxCopysetsListed {
 		return nothing{}, errNotOnDuty
 	}
 	rp.takeSilence(from, r.Silent)

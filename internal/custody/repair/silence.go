@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -15,16 +16,16 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// The ledger records a box as silent only on its steward's own probes. A report just tells the
-// steward where to look.
+// The ledger records a box as silent only on a steward's own probes. A report just tells the
+// stewards where to look.
 
 const (
 	// lookIntoFor is how long a steward goes on probing a box. That is renewed while the box stays silent.
 	lookIntoFor = 2 * planInterval
 	// secondOpinions is how many other trusted boxes it has try, so that one broken link copies nothing.
 	secondOpinions = 2
-	// settlingTime outlasts a probe and its second opinions, and the clearing of suspects after a cut.
-	settlingTime = probeTimeout + 3*suspectTimeout
+	// settlingTime outlasts the clearing of suspects after a cut.
+	settlingTime = 3 * suspectTimeout
 	// heardLately is how long a word from a box saves calling it in the roll call.
 	heardLately = 20 * time.Second
 	// dialsBesideMissing is how many boxes one roll call dials because one other holder of a copyset is missing.
@@ -42,25 +43,32 @@ func (rp *Repairer) lookInto(box roster.Box) {
 	co.calledUntil = time.Now().Add(lookIntoFor)
 }
 
-// needsSecondOpinion is true from the last probes of a box's shortest grace until it has been recorded.
-func (rp *Repairer) needsSecondOpinion(box roster.Box) bool {
-	isWard := rp.isSteward() && rp.wardTest()(box)
+// isAboutToJudge is true from the last probes of a box's shortest grace until it has been recorded.
+func (rp *Repairer) isAboutToJudge(box roster.Box) bool {
+	if !rp.isSteward() {
+		return false
+	}
+	r := rp.ranks()(box)
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	return isWard && rp.coHolderLocked(box).silence >= custody.ShortestGrace-maxSilenceStep && !rp.recordedSilent[box]
+	co := rp.coHolderLocked(box)
+	return r.judges(co) && co.silence >= custody.ShortestGrace+r.wait()-maxSilenceStep && !rp.recordedSilent[box]
 }
 
-// askSecondOpinions has other stewards probe a box, or any trusted boxes if those are too few.
+// askSecondOpinions has a box's first stewards probe it, or any trusted boxes if those are too few.
+// So no steward records a silence that another would at once take back.
 func (rp *Repairer) askSecondOpinions(ctx context.Context, box roster.Box) (health, error) {
 	isOfNoUse := func(m roster.Member) bool { return m.Box == box || m.Box == rp.self.Box || rp.isOutOfReach(m.Box) }
 	members := rp.cfg.Ledger.Roster()
-	others := slices.DeleteFunc(custody.Members(rp.cfg.Ledger.Stewards(), members), isOfNoUse)
+	stewards := rankStewards(box, rp.cfg.Ledger.Stewards())
+	others := slices.DeleteFunc(custody.Members(stewards, members), isOfNoUse)
 	if len(others) < secondOpinions {
-		others = slices.DeleteFunc(custody.TrustedHolders(members), isOfNoUse)
+		rest := slices.DeleteFunc(custody.TrustedHolders(members), func(m roster.Member) bool { return isOfNoUse(m) || slices.Contains(stewards, m.Box) })
+		others = append(others, roster.Pick(rest, roster.Score(box, 0), secondOpinions)...)
 	}
 	answers := make(chan health, secondOpinions)
 	var asks sync.WaitGroup
-	for _, m := range roster.Pick(others, roster.Score(box, 0), secondOpinions) {
+	for _, m := range others[:min(len(others), secondOpinions)] {
 		asks.Go(func() {
 			said, err := call[health](ctx, rp, m.Box, peer.KindSecondProbe, box, suspectTimeout)
 			if err == nil {
@@ -86,12 +94,13 @@ func (rp *Repairer) giveSecondOpinion(ctx context.Context, from, box roster.Box)
 // judgeSilence finds the wards whose grace has run out, and those that have returned. It gives all
 // the boxes that are then silent, wards or not.
 func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyChange, silent map[roster.Box]bool) {
-	isWard := rp.wardTest()
+	rankFor := rp.ranks()
 	recorded := rp.cfg.Ledger.SilentBoxes()
-	quiet, doubted := rp.quietWards(recorded, isWard)
+	rp.noteRecorded(recorded)
+	quiet, doubted := rp.quietWards(rankFor)
 	silent = map[roster.Box]bool{}
 	for _, box := range recorded {
-		if isWard(box) && quiet[box] == nil {
+		if rankFor(box).isStanding() && quiet[box] == nil {
 			change.Returned = append(change.Returned, box)
 		} else {
 			silent[box] = true
@@ -108,7 +117,7 @@ func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyCh
 			}
 		}
 		for _, box := range set.Holders {
-			if !silent[box] && rp.hasMissedOnDuty(quiet[box]) && quiet[box].graceLeft(left, false) <= 0 {
+			if !silent[box] && rp.hasMissedOnDuty(quiet[box]) && quiet[box].graceLeft(left, false)+rankFor(box).wait() <= 0 {
 				silent[box] = true
 				change.Silent = append(change.Silent, box)
 			}
@@ -117,31 +126,44 @@ func (rp *Repairer) judgeSilence(sets []object.Copyset) (change object.CustodyCh
 	return change, silent
 }
 
-// hasMissedOnDuty reports whether a ward has failed a probe that began once this box had settled in
-// as a steward. One that is back from a cut has long found everybody silent.
+// hasMissedOnDuty reports whether a ward has failed a probe that began after the ledger's last word on it, and once this box
+// had settled in as a steward. One that is back from a cut has long found everybody silent.
 func (rp *Repairer) hasMissedOnDuty(co *coHolder) bool {
 	since := rp.onDutySince.Load()
-	return since != nil && co.silent() && co.lastMiss.Sub(*since) >= settlingTime
+	return since != nil && co.silent() && co.missedAsJudge.After(co.rerecorded) && co.missedAsJudge.Sub(*since) >= settlingTime
 }
 
-// quietWards gives a copy of what is known of each ward that is failing its probes, or is recorded
-// as silent and has yet to pass one. doubted has the other stewards' wards that are said or seen to
-// be silent. Those only choose between the longer grace and the shorter.
-func (rp *Repairer) quietWards(recorded []roster.Box, isWard func(roster.Box) bool) (quiet map[roster.Box]*coHolder, doubted map[roster.Box]bool) {
+// noteRecorded takes in the ledger's list of silent boxes.
+func (rp *Repairer) noteRecorded(recorded []roster.Box) {
 	rp.mu.Lock()
 	defer rp.mu.Unlock()
-	clear(rp.recordedSilent)
+	before := rp.recordedSilent
+	rp.recordedSilent = map[roster.Box]bool{}
 	for _, box := range recorded {
 		rp.recordedSilent[box] = true
-		rp.coHolderLocked(box)
 	}
+	for _, box := range slices.AppendSeq(slices.Clone(recorded), maps.Keys(before)) {
+		co := rp.coHolderLocked(box)
+		if before[box] != rp.recordedSilent[box] {
+			co.rerecorded = time.Now()
+		}
+	}
+}
+
+// quietWards gives a copy of what is known of each box that this one judges, if it is failing its probes, or is recorded
+// as silent and has yet to pass one since. doubted has the other boxes that are said or seen to
+// be silent. Those only choose between the longer grace and the shorter.
+func (rp *Repairer) quietWards(rankFor func(roster.Box) rank) (quiet map[roster.Box]*coHolder, doubted map[roster.Box]bool) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
 	quiet = map[roster.Box]*coHolder{}
 	doubted = map[roster.Box]bool{}
 	for box, co := range rp.coHolders {
-		isQuiet := co.silent() || rp.recordedSilent[box] && time.Since(co.heard) > custody.ShortestGrace
+		isBack := co.heard.After(co.rerecorded) && time.Since(co.heard) <= custody.ShortestGrace
+		isQuiet := co.silent() || rp.recordedSilent[box] && !isBack
 		switch {
 		case !isQuiet && !co.isReported() || rp.isGone(box):
-		case !isWard(box):
+		case !rankFor(box).judges(co):
 			doubted[box] = true
 			if co.silent() && !rp.recordedSilent[box] { // or the planner would soon choose it again
 				co.calledUntil = time.Now().Add(lookIntoFor)
@@ -156,13 +178,13 @@ func (rp *Repairer) quietWards(recorded []roster.Box, isWard func(roster.Box) bo
 // callRoll looks into the wards that hold copysets from none of whose holders anything has been
 // heard, since nobody would report their deaths.
 func (rp *Repairer) callRoll(sets []object.Copyset, silent map[roster.Box]bool) {
-	isWard := rp.wardTest()
+	rankFor := rp.ranks()
 	standingOf := func(box roster.Box) standing {
 		link := rp.cfg.Net.Link(box)
 		return standing{
 			isInTouch: box == rp.self.Box || !silent[box] && !link.Suspect && time.Since(link.Heard) < heardLately,
 			isMissing: silent[box] || rp.isOutOfReach(box),
-			isWard:    isWard(box),
+			isWard:    rankFor(box).isStanding(),
 			needsDial: rp.needsDial(box),
 		}
 	}

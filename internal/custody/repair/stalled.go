@@ -23,6 +23,9 @@ const (
 	shortStalledFor       = 15 * time.Second
 	shortSlowestBytesPerS = spareBytesPerS
 	shortStalledFormers   = 2
+	// A new holder that hears none of a copyset's other boxes, though the ledger has them as answering, gives up after
+	// cutOffStalledFor in which nothing has come. A successor then still has time to meet the repair's deadline.
+	cutOffStalledFor = 5 * time.Second
 	// leastProgressBytes is what even the smallest copy counts for.
 	leastProgressBytes = 4000
 	// maxStalledFormers ends that. When so many have had a copyset, the thin link is probably the source's.
@@ -54,7 +57,24 @@ func (rp *Repairer) hasStalledLocked(h *holding, recordedSilent []roster.Box) bo
 	isWaiting := h.lacks > 0 && (h.isBusy || slices.ContainsFunc(h.set.Names(), isOnlyCutOffFromHere))
 	isStuck := h.progress.isBelow(slowestBytesPerS, stalledFor, now, isWaiting, h.changed)
 	isHeldUp := h.isSlow && time.Since(rp.foundThin) < stalledFor
-	return isStuck && len(h.set.Former) < maxStalledFormers || isHeldUp && len(h.set.Former) < shortStalledFormers
+	isCutOff := h.cutOffProgress.isBelow(slowestBytesPerS, cutOffStalledFor, now, rp.hearsNoSourceLocked(h, recordedSilent), h.changed)
+	return (isStuck || isCutOff) && len(h.set.Former) < maxStalledFormers || isHeldUp && len(h.set.Former) < shortStalledFormers
+}
+
+// hearsNoSourceLocked reports whether a copyset has changed hands, and this box is fetching it from boxes that only it finds silent.
+func (rp *Repairer) hearsNoSourceLocked(h *holding, recordedSilent []roster.Box) bool {
+	if len(h.set.Former) == 0 || h.lacks == 0 {
+		return false
+	}
+	isSource := func(box roster.Box) bool {
+		return box != rp.self.Box && !rp.isGone(box) && !slices.Contains(recordedSilent, box)
+	}
+	isOfUse := func(box roster.Box) bool {
+		co := rp.coHolders[box]
+		return isSource(box) && !co.silent() && co.said.Lacks[h.set.ID] == 0
+	}
+	isCutOff := func(box roster.Box) bool { return isSource(box) && rp.coHolders[box].silent() }
+	return slices.ContainsFunc(h.set.Names(), isCutOff) && !slices.ContainsFunc(h.set.Names(), isOfUse)
 }
 
 // noteSlowLocked finds the holdings that are short and slow, and has this box's link tried if there are any.

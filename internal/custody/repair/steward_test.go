@@ -20,7 +20,7 @@ func isReportOfSilence(m peer.Message) bool {
 	return m.Kind == peer.KindCustodyReport && len(r.Silent) > 0
 }
 
-func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T) {
+func TestEachBoxReportsSilenceToOneStewardAtATimeAndAllOfThemShareTheWork(t *testing.T) {
 	scenario(t, 30, 1, func(t *testing.T, n *custodytest.Network) {
 		records := n.Publish(200, 100)
 		dead := n.Names()[24:]
@@ -29,6 +29,8 @@ func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T)
 		}
 		var mu sync.Mutex
 		told := map[roster.Box]roster.Box{}
+		firstTold := map[roster.Box]time.Time{}
+		lastTold := map[roster.Box]time.Time{}
 		asked := map[roster.Box]bool{}
 		n.SetFilter(func(from, to roster.Box, m peer.Message) bool {
 			mu.Lock()
@@ -37,11 +39,16 @@ func TestEachBoxReportsSilenceToOneStewardAndAllOfThemShareTheWork(t *testing.T)
 				t.Errorf("%s, which is no steward, was asked for a second opinion", to)
 			}
 			if isReportOfSilence(m) {
-				if other, hasTold := told[from]; hasTold && other != to {
-					t.Errorf("%s told both %s and %s", from, other, to)
+				if told[from] == "" {
+					told[from] = to
+					firstTold[from] = time.Now()
+					asked[to] = true
 				}
-				told[from] = to
-				asked[to] = true
+				isTooSoon := time.Since(firstTold[from]) < 10*time.Second || time.Since(lastTold[from]) < time.Second/2
+				if to != told[from] && isTooSoon {
+					t.Errorf("%s told both %s and %s", from, told[from], to)
+				}
+				lastTold[from] = time.Now()
 			}
 			return true
 		})

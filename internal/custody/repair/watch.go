@@ -67,8 +67,12 @@ type coHolder struct {
 	// shared counts those copysets. It is watched while there are any, and until calledUntil.
 	shared      int
 	calledUntil time.Time
-	// reported is when another box last told this one, as a steward, that it was silent.
-	reported time.Time
+	// reported is when another box last told this one, as a steward, that it was silent. firstReported began that run of reports.
+	reported, firstReported time.Time
+	// rerecorded is when this box, as a steward, last saw the ledger change its word on it. Only later probes can change that again.
+	rerecorded time.Time
+	// missedAsJudge is when the last probe began that failed in spite of second opinions.
+	missedAsJudge time.Time
 
 	next      time.Time // when to probe it
 	isProbing bool
@@ -188,8 +192,10 @@ func (rp *Repairer) coHoldersDue() (boxes []roster.Box) {
 
 // probeCoHolder reports whether a box is fit, and sets the time of its next probe.
 func (rp *Repairer) probeCoHolder(ctx context.Context, box roster.Box) (isFit bool) {
+	began := time.Now()
 	said, err := rp.askHealth(ctx, box)
-	if err != nil && rp.needsSecondOpinion(box) {
+	isJudging := rp.isAboutToJudge(box)
+	if err != nil && isJudging {
 		said, err = rp.askSecondOpinions(ctx, box)
 	}
 	position := rp.cfg.Ledger.Position()
@@ -200,6 +206,9 @@ func (rp *Repairer) probeCoHolder(ctx context.Context, box roster.Box) (isFit bo
 	wait := probeInterval
 	if !isFit {
 		rp.missedLocked(co)
+		if isJudging {
+			co.missedAsJudge = began
+		}
 		// Look without a break at first, so that two short outages can't be taken for one long one.
 		wait = min(co.silence/silenceBackoff, probeInterval)
 	} else if len(said.Lacks) > 0 {
@@ -280,7 +289,7 @@ func (rp *Repairer) missedLocked(co *coHolder) {
 		co.silence += min(time.Since(co.lastMiss), maxSilenceStep)
 	}
 	if co.isReported() {
-		co.silence = max(co.silence, reportAfter)
+		co.silence = max(co.silence, min(reportAfter, time.Since(co.heard))) // the reporter may have joined two outages
 	}
 	co.lastMiss = time.Now()
 	if co.silence < custody.ShortestGrace {

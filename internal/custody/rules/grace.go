@@ -3,9 +3,9 @@ package rules
 import "time"
 
 const (
-	// ShortestGrace is how long a silent holder has to restart before its copies are made again, if one is left. Otherwise it has usualGrace.
+	// ShortestGrace is how long a silent holder has to restart before its copies are made again, if one is left. Otherwise it has UsualGrace.
 	ShortestGrace = 20 * time.Second
-	usualGrace    = 30 * time.Second
+	UsualGrace    = 30 * time.Second
 	// SteadyTime is how long a holder must have been back before its stand-in lets go, so that one which keeps coming and going is copied once.
 	SteadyTime = 20 * time.Second
 	// A box that can't hear most sites is probably the one that is cut off, and the rest are repairing already.
@@ -33,7 +33,7 @@ func LeaderWait(boxes int) time.Duration {
 
 // Grace is how long a holder may be silent before it is replaced, when so many copies are left.
 func Grace(left int, inMinority bool) time.Duration {
-	grace := usualGrace
+	grace := UsualGrace
 	if left < FloorBoxes-1 {
 		grace = ShortestGrace
 	}

@@ -21,8 +21,8 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 	l.shortfall = l.findShortfall()
 	var needs []need
 	for _, set := range sets {
-		staying := l.staying(set.Holders)
-		if set.Versions > 0 && (!Whole(staying) || !slices.Equal(set.Home, set.Holders)) {
+		if l.NeedsHolders(set) {
+			staying := l.staying(set.Holders)
 			needs = append(needs, need{set: set, left: len(staying), places: len(l.candidates(set, staying))})
 		}
 	}
@@ -52,6 +52,19 @@ func (l Layout) Plan(sets []object.Copyset) (plan []object.Assignment) {
 		}
 	}
 	return plan
+}
+
+// NeedsHolders reports whether a copyset is short of holders that are staying, or has a stand-in whose place may be due back.
+func (l Layout) NeedsHolders(set object.Copyset) bool {
+	if set.Versions == 0 {
+		return false
+	}
+	for place, box := range set.Home {
+		if box != set.Holders[place] && (!l.Silent[box] || l.isLeaving(box)) {
+			return true
+		}
+	}
+	return !Whole(l.staying(set.Holders))
 }
 
 func (l Layout) findShortfall() float64 {
