@@ -1,15 +1,30 @@
 package replica
 
-import "sync/atomic"
+import (
+	"os"
+	"sync/atomic"
+	"time"
+)
 
-// A birth tells whether the progress file is a copy, by the time at which the file system made it.
-// A copy may come from an old backup, and after a reboot nothing else on the machine shows that.
-// An image of a whole file system keeps that time, and passes for the original.
+const (
+	// changeOffset is where the progress file has its changeRecord: after the birthRecord, in bytes that earlier builds zero.
+	changeOffset = 60
+	// changeSlack is how much later than its changeRecord a file may have been changed by its own
+	// box. A power cut can keep the time of a write that followed a sync, and lose its bytes.
+	changeSlack = 3 * time.Second
+)
+
+// A birth tells whether the progress file is a copy, by the times at which the file system made it
+// and last changed it. No program can set those. A copy may come from an old backup, and without
+// the note in memory nothing else on the machine shows that.
+// An image of a whole file system keeps both times, and passes for the original.
 type birth struct {
 	// unixNs is zero where the file system keeps no such time.
 	unixNs int64
 	// isCopy is set until a leader confirms the replica.
 	isCopy atomic.Bool
+	// changedUnixNs is what the file's changeRecord says.
+	changedUnixNs atomic.Int64
 }
 
 // A birthRecord is a birth as the progress file stores it.
@@ -21,15 +36,39 @@ type birthRecord struct {
 	IsCopy bool
 }
 
-// open compares a file with the record that it had. Within one boot the note in memory is exact,
-// so a file that was only moved then is not put in doubt.
-func (b *birth) open(path string, stored []byte, hasRebooted bool) {
-	b.unixNs = birthUnixNs(path)
-	was, _, _ := cutChecked[birthRecord](stored)
+// A changeRecord is when the box last wrote the progress file, by the file system's clock.
+type changeRecord struct{ UnixNs int64 }
+
+// fileTimes are zero where they are unknown.
+type fileTimes struct{ bornUnixNs, changedUnixNs int64 }
+
+// open compares a file with the records in its data, of which afterProgress begins with the birthRecord.
+// A note in memory is exact, so while there is one a file that was only moved is not put in doubt.
+func (b *birth) open(file *os.File, data, afterProgress []byte, hasNote bool) {
+	times := timesOf(file)
+	b.unixNs = times.bornUnixNs
+	was, _, _ := cutChecked[birthRecord](afterProgress)
+	written, _, _ := cutChecked[changeRecord](data[min(changeOffset, len(data)):])
 	isAnotherFile := was.UnixNs != 0 && b.unixNs != 0 && was.UnixNs != b.unixNs
-	b.isCopy.Store(was.Tag == b.record().Tag && (was.IsCopy || isAnotherFile && hasRebooted))
+	wasOverwritten := written.UnixNs != 0 && time.Duration(times.changedUnixNs-written.UnixNs) > changeSlack
+	b.isCopy.Store(was.Tag == b.record().Tag && (was.IsCopy || (isAnotherFile || wasOverwritten) && !hasNote))
+	b.changedUnixNs.Store(written.UnixNs)
 }
 
 func (b *birth) record() birthRecord {
 	return birthRecord{Tag: [4]byte([]byte("born")), UnixNs: b.unixNs, IsCopy: b.isCopy.Load()}
+}
+
+func (b *birth) encodedChange() []byte {
+	return appendChecked(nil, changeRecord{UnixNs: b.changedUnixNs.Load()})
+}
+
+// writeAt is the only way to write the progress file, since it records that the change is the box's own.
+func (f *progressFile) writeAt(data []byte, offset int64) error {
+	if _, err := f.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	f.birth.changedUnixNs.Store(timesOf(f.file).changedUnixNs)
+	_, err := f.file.WriteAt(f.birth.encodedChange(), changeOffset)
+	return err
 }

@@ -2,5 +2,7 @@
 
 package replica
 
-// birthUnixNs is zero, which means that the time is unknown.
-func birthUnixNs(string) int64 { return 0 }
+import "os"
+
+// timesOf gives zeros, which mean that the times are unknown.
+func timesOf(*os.File) fileTimes { return fileTimes{} }

@@ -103,7 +103,7 @@ func (f *progressFile) recordBeside(origin uint64, run chain.Run, write func(cha
 }
 
 func (f *progressFile) syncAt(data []byte, offset int64) error {
-	if _, err := f.file.WriteAt(data, offset); err != nil {
+	if err := f.writeAt(data, offset); err != nil {
 		return err
 	}
 	return blocking.SyncData(f.file)

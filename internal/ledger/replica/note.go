@@ -21,14 +21,20 @@ type notedProgress struct {
 	Position object.Version
 }
 
+// readNote gives zero unless there is a note of the ledger that has some origin.
+func readNote(path string, origin uint64) object.Version {
+	data, _ := os.ReadFile(path)
+	if noted, _, _ := cutChecked[notedProgress](data); noted.Origin != 0 && noted.Origin == origin {
+		return noted.Position
+	}
+	return 0
+}
+
 func (n *progressNote) open(path string, origin uint64) {
 	if path == "" {
 		return
 	}
-	data, _ := os.ReadFile(path)
-	if noted, _, _ := cutChecked[notedProgress](data); noted.Origin != 0 && noted.Origin == origin {
-		n.found.Store(uint64(noted.Position))
-	}
+	n.found.Store(uint64(readNote(path, origin)))
 	n.file, _ = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 }
 

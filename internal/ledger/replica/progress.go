@@ -30,7 +30,7 @@ type Progress struct {
 }
 
 // A progressRecord is the file's content, before a checksum. It is overwritten in place, within
-// one sector. A birthRecord and a loanRecord follow it.
+// one sector. A birthRecord, a changeRecord and a loanRecord follow it.
 type progressRecord struct {
 	Origin uint64
 	// Written is how far the replica's log had been written during Boot, and Synced how far it is durable.
@@ -86,7 +86,7 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	f.record.reach(f.carriedAtStart.Head.Position)
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
-	f.birth.open(p.Path, rest, p.Boot != "" && !p.isThisBoot(found))
+	f.birth.open(file, data, rest, readNote(p.Note, f.record.Origin) != 0)
 	if !intact && unwritable == nil {
 		unwritable = durable.SyncDir(filepath.Dir(p.Path))
 	}
@@ -146,8 +146,8 @@ func (f *progressFile) writeRecordLocked(origin uint64, position object.Version)
 	beforeLoan := make([]byte, loanOffset)
 	copy(beforeLoan, appendChecked(nil, f.birth.record()))
 	data := append(appendChecked(nil, f.record), beforeLoan...)
-	_, err := f.file.WriteAt(appendChecked(data, f.loan), 0)
-	return err
+	copy(data[changeOffset:], f.birth.encodedChange())
+	return f.writeAt(appendChecked(data, f.loan), 0)
 }
 
 func (f *progressFile) close() error {

@@ -58,9 +58,9 @@ func TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot(t *testing
 	must(t, r.Close())
 }
 
-// bootIn opens a replica, with its progress beside it, in some boot of its machine.
+// bootIn opens a replica, with its progress beside it, in some boot of its machine. Each boot has a note of its own.
 func bootIn(t *testing.T, dir, boot string) *Replica {
-	return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Boot: boot})
+	return openIn(t, dir, Progress{Path: filepath.Join(dir, "progress"), Boot: boot, Note: filepath.Join(filepath.Dir(dir), boot)})
 }
 
 // copiedAt3 gives a replica's folder, and a copy of its files.
@@ -69,13 +69,39 @@ func copiedAt3(t *testing.T) (original, copied string) {
 	copied = t.TempDir()
 	r := bootIn(t, original, "first")
 	commitUpTo(t, r, 3)
-	must(t, r.Close())
-	if birthUnixNs(filepath.Join(original, "progress")) == 0 {
+	if timesOf(r.progress.file).bornUnixNs == 0 {
 		t.Skip("this file system keeps no times of birth")
 	}
+	must(t, r.Close())
 	time.Sleep(20 * time.Millisecond) // the kernel dates files by a coarse clock
 	must(t, os.CopyFS(copied, os.DirFS(original)))
 	return original, copied
+}
+
+func TestFilesThatArePutBackInANewContainerAreInDoubtThoughTheHostHasNotRebooted(t *testing.T) {
+	_, copied := copiedAt3(t)
+	r := openIn(t, copied, Progress{Path: filepath.Join(copied, "progress"), Boot: "first", Note: filepath.Join(t.TempDir(), "empty")})
+	defer r.Close()
+	if r.Noted() <= r.Position() {
+		t.Errorf("it would answer from position %d", r.Position())
+	}
+}
+
+func TestProgressThatIsOverwrittenInPlaceIsInDoubtAfterAReboot(t *testing.T) {
+	t.Parallel()
+	dir, backup := copiedAt3(t)
+	untouched, _ := copiedAt3(t)
+	time.Sleep(changeSlack + 100*time.Millisecond)
+	data, err := os.ReadFile(filepath.Join(backup, "progress"))
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, "progress"), data, 0o600))
+	for dir, isInDoubt := range map[string]bool{dir: true, untouched: false} {
+		r := bootIn(t, dir, "second")
+		if r.Noted() > r.Position() != isInDoubt {
+			t.Errorf("at position %d it waits for %d", r.Position(), r.Noted())
+		}
+		must(t, r.Close())
+	}
 }
 
 func TestFilesThatArePutBackAfterARebootAreInDoubtUntilALeaderConfirmsThem(t *testing.T) {
@@ -104,7 +130,7 @@ func TestNeitherARebootNorAMoveWithinOneBootPutsAReplicaInDoubt(t *testing.T) {
 	original, moved := copiedAt3(t)
 	for dir, boot := range map[string]string{original: "second", moved: "first"} {
 		r := bootIn(t, dir, boot)
-		if r.Noted() != 0 {
+		if r.Noted() > r.Position() {
 			t.Errorf("in the %s boot it waits for position %d", boot, r.Noted())
 		}
 		must(t, r.Close())

@@ -1,0 +1,13 @@
+# restored-container-serves-a-deleted-file: copied volumes passed for moved ones in a new container
+
+**Found by** an independent tester of the ledger.
+
+**Showed.** The box served a name for which it had given 404.
+
+**Cause.** Within one boot the note in memory was relied on, without a look at whether it was there. A container has its host's boot, and its own `/dev/shm`.
+
+**Fix.** A copy is in doubt unless the note is there. The boot no longer comes into it.
+
+**Test.** `TestFilesThatArePutBackInANewContainerAreInDoubtThoughTheHostHasNotRebooted`.
+
+**Cost.** Credentials that are copied to another path are in doubt until a leader is reached, even with no reboot.
