@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -83,28 +84,34 @@ func (fe *Frontend) logOf(r *http.Request) (any, error) {
 		return nil, err
 	}
 	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
-	for _, bucket := range fe.bucketsHiddenFrom(grant) {
+	for _, prefix := range fe.prefixesHiddenFrom(r.Context(), grant) {
 		for i, line := range log.Lines {
-			before, _, isNamed := strings.Cut(line, bucket+"/")
+			before, _, isNamed := strings.Cut(line, prefix)
 			if isNamed { // a name may have spaces, and an error may repeat it, so the rest of the line goes
-				log.Lines[i] = before + bucket + "/[private]"
+				log.Lines[i] = before + prefix + "[private]"
 			}
 		}
 	}
 	return log, err
 }
 
-// bucketsHiddenFrom lists the buckets with private names that a grant may not see.
-func (fe *Frontend) bucketsHiddenFrom(grant access.Grant) (hidden []string) {
+// prefixesHiddenFrom lists what begins each name that a grant may not see, in lines that have been read already. Those may be of a box
+// that is further on. So one that can't make sure of having every bucket's settings hides all that follows a slash.
+func (fe *Frontend) prefixesHiddenFrom(ctx context.Context, grant access.Grant) (prefixes []string) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
+	defer cancel()
+	if grant.Role != access.Admin && fe.cfg.Ledger.CatchUp(ctx) != nil {
+		return []string{"/"}
+	}
 	for bucket, settings := range fe.cfg.Ledger.Buckets() {
 		if settings.HasPrivate() && grant.MayPublish(bucket) != nil {
-			hidden = append(hidden, bucket)
+			prefixes = append(prefixes, bucket+"/")
 		}
 	}
 	if grant.MayPublish(object.LostFound) != nil {
-		hidden = append(hidden, object.LostFound)
+		prefixes = append(prefixes, object.LostFound+"/")
 	}
-	return hidden
+	return prefixes
 }
 
 // sinceIn reads how far back a question goes. Zero is as far as there is anything.
