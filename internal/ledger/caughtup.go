@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
@@ -75,6 +76,9 @@ func (l *Ledger) review(ctx context.Context) {
 	for sleep.Tick(ctx, reviewEvery) {
 		l.seekFormed()
 		l.excerpts.Review(l.Advertised())
+		if l.follower.Standing().Lacks != 0 && !l.replica.Lease.Within(replica.LeaseTime) {
+			l.excerpts.KeepInTouch()
+		}
 		ahead := l.clockError()
 		if ahead != 0 && !wasWrong {
 			l.config.Log.Error("this box's clock is wrong, so it goes by the voters' time", "ahead_by", ahead, "voters_time", l.Now().UTC())

@@ -88,6 +88,7 @@ func (l *Ledger) newExcerpts() *consult.Service {
 		Signer:     l.config.Signer,
 		Catalog:    l.catalog,
 		Parent:     l.follower.Parent,
+		OnAnswer:   l.follower.NoteExcerpt,
 		CompleteAt: l.replica.Lease.Proven,
 		Origin:     l.replica.Origin,
 		Path:       filepath.Join(dir, "excerpts"),

@@ -56,9 +56,12 @@ func (f *Freshness) Rejoined() time.Time { return f.follower.Rejoined() }
 // Awake is how long this box has been running, since its start or its last pause.
 func (f *Freshness) Awake() time.Duration { return f.replica.Lease.Awake() }
 
-// Advertised is the furthest position that this box has lately heard of, and may hope to fetch. Nothing vouches for it.
+// Advertised is the furthest position that this box knows of, and may hope to fetch. It is zero in a cut.
 func (f *Freshness) Advertised() object.Version {
-	return max(f.follower.Advertised(), f.replica.Syncing())
+	if standing := f.follower.Standing(); standing.InTouch {
+		return max(standing.Lacks, f.replica.Syncing())
+	}
+	return f.replica.Syncing()
 }
 
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes

@@ -59,6 +59,8 @@ type Config struct {
 	Catalog Catalog
 	// Parent is the box that this one follows, if any.
 	Parent func() roster.Box
+	// OnAnswer is told of each answer's position, and of when it was signed.
+	OnAnswer func(object.Version, time.Time)
 	// IsCurrent reports whether this box is trusted, and had everything no more than MaxLag ago.
 	IsCurrent func() bool
 	// CompleteAt is the last time by which the catalogue is proven, by trusted boxes alone, to have all that was committed.
@@ -227,6 +229,14 @@ func (s *Service) askIfDueLocked(about *wanted, key string, isForTerms bool, urg
 	}
 }
 
+// KeepInTouch is for a box that is behind. It asks the one question that all such boxes share, if
+// that is due, so the box knows whether a trusted one is in reach before any read needs to.
+func (s *Service) KeepInTouch() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.askForTokensLocked()
+}
+
 func (s *Service) askForTokensLocked() {
 	if s.tokens.asking == nil && !time.Now().Before(s.tokens.due) {
 		s.sendLocked(errand{question: tokensQuestion, about: &s.tokens})
@@ -353,6 +363,7 @@ func (s *Service) ask(ctx context.Context, e errand) {
 	var h heard
 	// A stolen box may play an old answer back, but not for longer than it can hide every newer head.
 	if err == nil && got.excerpt.AsOf >= least {
+		s.OnAnswer(got.excerpt.AsOf, got.signed)
 		h = s.compare(got)
 	}
 	s.note(e, h, began)

@@ -95,6 +95,7 @@ func (p *pair) start(box roster.Box, c *shelf) *Service {
 	s := New(Config{
 		Net: net, Signer: anySigner{}, Catalog: c, Path: p.path + string(box), Log: slog.New(slog.DiscardHandler),
 		Parent:     func() roster.Box { return "trusted" },
+		OnAnswer:   func(object.Version, time.Time) {},
 		IsCurrent:  func() bool { return box == "trusted" },
 		CompleteAt: func() time.Time { return p.completeAt },
 		Origin:     func() uint64 { return p.origin },

@@ -53,3 +53,47 @@ func TestAParentThatIsOnlyLateCausesNoDialWhileTheLeaseLasts(t *testing.T) {
 		want("cold", "its lease has run out")
 	})
 }
+
+// trickle is a network on which an answer's bytes keep coming until some time.
+type trickle struct {
+	peer.Network
+	until time.Time
+}
+
+func (n trickle) Arriving(roster.Box) time.Time { return n.until.Add(min(0, -time.Until(n.until))) }
+
+func TestAPullAtABoxWithNoLeaseLastsWhileItsBytesKeepComing(t *testing.T) {
+	for name, c := range map[string]struct {
+		hasLease       bool
+		comeFor, lasts time.Duration
+	}{
+		"on a thin link":                {comeFor: 40 * time.Second, lasts: 40*time.Second + bulkTime},
+		"from a box that only trickles": {comeFor: time.Hour, lasts: longestPull + bulkTime},
+		"but not while there's a lease": {hasLease: true, comeFor: time.Hour, lasts: bulkTime},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, err := replica.Open(t.TempDir(), replica.Progress{}, nil, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer r.Close()
+			began := time.Now()
+			if c.hasLease {
+				r.Lease.Confirm(began, began)
+			}
+			f := &Follower{net: trickle{until: began.Add(c.comeFor)}, replica: r}
+			source := roster.Member{Box: "steward", Trusted: true}
+			f.noteSign(sign{from: source, at: began, position: 100})
+			pull, cancel := f.withTimeToListen(t.Context(), source, poll{}, bulkTime)
+			defer cancel()
+			time.Sleep(c.lasts - bulkTime)
+			if !f.Standing().InTouch {
+				t.Errorf("%s, the box takes itself for cut off", name)
+			}
+			<-pull.Done()
+			if took := time.Since(began); (took - c.lasts).Abs() > answerTime {
+				t.Errorf("%s, the pull was given up after %v", name, took)
+			}
+		})
+	}
+}

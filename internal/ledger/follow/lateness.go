@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -16,23 +17,41 @@ const (
 	// While those waits are starvedLag or more, a poll has up to longestOvertime beyond its allowance.
 	starvedLag      = 100 * time.Millisecond
 	longestOvertime = 15 * time.Second
+	// longestPull lets the longest run that a log stores cross 20 kbit/s. A run can't be sent in part, since only its end has a seal.
+	longestPull = 2 * time.Minute
 )
 
-// withTimeToListen is context.WithTimeout, but for a box that is starved, whose answer may be lying
-// unread. To give that up would waste it, and narrow the window until the box could never catch up.
-// The context's cause tells a timeout.
-func (f *Follower) withTimeToListen(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+// withTimeToListen is context.WithTimeout for a poll, but does not give up an answer that is on its way. That would waste it, and
+// the box could never catch up. So a box that has no lease waits while entries keep arriving, and one that is starved waits
+// for what may be lying unread. The context's cause tells a timeout.
+func (f *Follower) withTimeToListen(ctx context.Context, from roster.Member, p poll, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	last := time.Now().Add(timeout + longestOvertime)
+	began := time.Now()
+	due := began.Add(timeout)
+	goesByBytes := !p.Bare && !f.replica.Lease.Within(replica.LeaseTime)
+	untilLook := func() time.Duration {
+		if goesByBytes {
+			return min(time.Until(due), answerTime)
+		}
+		return time.Until(due)
+	}
 	var look func()
 	look = func() {
-		if ctx.Err() == nil && f.roundPace.ownLag() >= starvedLag && time.Now().Before(last) {
+		if came := f.net.Arriving(from.Box); goesByBytes && came.After(began) && time.Since(began) < longestPull {
+			f.noteSign(sign{from: from, at: came, position: f.Standing().Lacks})
+			due = came.Add(max(timeout, bulkTime))
+		}
+		switch {
+		case ctx.Err() != nil:
+		case time.Now().Before(due):
+			time.AfterFunc(untilLook(), look)
+		case f.roundPace.ownLag() >= starvedLag && time.Since(due) < longestOvertime:
 			time.AfterFunc(turnsPerAnswer*starvedLag, look)
-		} else {
+		default:
 			cancel(context.DeadlineExceeded)
 		}
 	}
-	timer := time.AfterFunc(timeout, look)
+	timer := time.AfterFunc(untilLook(), look)
 	return ctx, func() {
 		timer.Stop()
 		cancel(nil)
