@@ -20,7 +20,7 @@ const (
 	reviewRoomEvery = time.Second
 )
 
-// reportRoom keeps this box's setting true, until ctx ends.
+// reportRoom keeps this box's setting true, and its spare room, until ctx ends.
 func (l *Ledger) reportRoom(ctx context.Context) {
 	if l.config.Cramped == nil || !l.config.Self.Trusted {
 		return
@@ -28,6 +28,7 @@ func (l *Ledger) reportRoom(ctx context.Context) {
 	self := l.config.Self.Box
 	for sleep.Tick(ctx, reviewRoomEvery) {
 		_, seated := l.catalog.Summary().VoterSet.SeatOf(self)
+		l.keepSpare(seated)
 		cramped := seated && l.config.Cramped()
 		if cramped == l.saysCramped(self) {
 			continue

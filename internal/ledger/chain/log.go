@@ -25,6 +25,9 @@ const (
 	keptSegments = 8
 )
 
+// spareDir lies beside the log's folder, so that it stays when a history is set aside.
+const spareDir = "spare"
+
 // ErrForgotten means that the log no longer reaches back to a position.
 var ErrForgotten = errors.New("the log does not reach back that far")
 
@@ -35,6 +38,8 @@ type Log struct {
 	// reserves is set once the log keeps room aside for its next runs. It is guarded by writing.
 	reserves    bool
 	isOnReserve atomic.Bool
+	// Spare lends room on a full disk, and gets that of the segments that go.
+	Spare *frames.Spare
 
 	// writing is taken before mu, and held for any change. So a disk that is slow to write holds up no reader.
 	writing  sync.Mutex
@@ -65,7 +70,7 @@ func OpenLog(dir string, from Mark, replay func(Run)) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, anchor: durable.AnchorOf(dir)}
+	l := &Log{dir: dir, anchor: durable.AnchorOf(dir), Spare: frames.OpenSpare(filepath.Join(filepath.Dir(dir), spareDir))}
 	var starts []object.Version
 	for _, file := range files {
 		if after, err := strconv.ParseUint(file.Name(), 16, 64); err == nil {
@@ -140,20 +145,26 @@ func (l *Log) load(after object.Version, from Mark, replay func(Run)) (Mark, err
 func (l *Log) Append(run Run) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	if len(l.segments) == 0 || l.segments[len(l.segments)-1].file.Size() >= segmentBytes && l.reserveLocked() {
-		if err := l.beginSegment(); err != nil {
-			return err
-		}
-	}
-	s := l.segments[len(l.segments)-1]
-	l.reserveLocked()
-	place, err := s.file.Append(wire.Encode(run))
-	if err != nil {
+	if err := l.endFullSegment(); err != nil {
 		return err
 	}
-	if err := s.file.Sync(); err != nil {
-		// The kernel reports a failed write once, and a second sync would pass without it. So the run must be written again.
-		return errors.Join(err, s.file.Truncate(place))
+	s := l.segments[len(l.segments)-1]
+	data := wire.Encode(run)
+	var place frames.Place
+	err := l.Spare.Lend(func() (err error) {
+		l.reserveLocked()
+		place, err = s.file.Append(data)
+		if err != nil {
+			return err
+		}
+		if err := s.file.Sync(); err != nil {
+			// The kernel reports a failed write once, and a second sync would pass without it. So the run must be written again.
+			return errors.Join(err, s.file.Truncate(place))
+		}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -180,25 +191,38 @@ func (l *Log) reserveLocked() bool {
 // IsOnReserve reports whether the log is using up the room that it had set aside.
 func (l *Log) IsOnReserve() bool { return l.isOnReserve.Load() }
 
-func (l *Log) beginSegment() error {
-	if err := l.anchor.Check(); err != nil {
-		return err
-	}
+// endFullSegment begins the next segment, if that is due. While the disk has no block or no inode for one, the last grows on.
+func (l *Log) endFullSegment() error {
+	var last *segment
 	if len(l.segments) > 0 {
-		last := l.segments[len(l.segments)-1]
+		last = l.segments[len(l.segments)-1]
+		if last.file.Size() < segmentBytes || !l.reserveLocked() && l.Spare.Bytes() == 0 {
+			return nil
+		}
 		if err := last.file.CheckAt(l.path(last.after)); err != nil {
 			return err
 		}
 	}
-	file, err := frames.Create(l.path(l.end))
+	if err := l.anchor.Check(); err != nil {
+		return err
+	}
+	var file *frames.File
+	err := l.Spare.Lend(func() (err error) {
+		file, err = frames.Create(l.path(l.end))
+		return err
+	})
+	if frames.IsFull(err) && last != nil {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
 	if err := durable.SyncDir(l.dir); err != nil {
 		return errors.Join(err, file.Close())
 	}
-	if l.reserves && len(l.segments) > 0 {
-		l.segments[len(l.segments)-1].file.Unreserve()
+	if l.reserves && last != nil {
+		last.file.Unreserve()
+		file.Reserve() // before another program takes that room
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -245,13 +269,18 @@ func (l *Log) Since(position object.Version, maxBytes int) (Run, error) {
 }
 
 // Trim lets go of old segments, but of nothing beyond saved, which is how far the catalogue is durable.
+// While the Spare is short it keeps none for the sake of other boxes.
 func (l *Log) Trim(saved object.Version) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	kept := keptSegments
+	if l.Spare.IsShort() {
+		kept = 1
+	}
 	n := 0
-	for n < len(l.segments)-keptSegments && l.segments[n+1].after <= saved {
+	for n < len(l.segments)-kept && l.segments[n+1].after <= saved {
 		n++
 	}
 	return l.drop(n)
@@ -271,6 +300,7 @@ func (l *Log) Restart(position object.Version) error {
 func (l *Log) drop(n int) (err error) {
 	for _, s := range l.segments[:n] {
 		err = errors.Join(err, s.file.Close(), os.Remove(l.path(s.after)))
+		l.Spare.Take(s.file.Size())
 	}
 	l.segments = slices.Delete(l.segments, 0, n)
 	return err

@@ -1,6 +1,9 @@
 package frames
 
-import "syscall"
+import (
+	"io/fs"
+	"syscall"
+)
 
 const (
 	// reserveBytes is room for some hundreds of erasures, or some hours of ticks.
@@ -18,7 +21,7 @@ func (f *File) Reserve() (hasRoom bool) {
 	if from-f.size > reserveBytes-topUpBytes {
 		return true
 	}
-	if err := allocate(f.file, from, f.size+reserveBytes-from); err == syscall.ENOSPC || err == syscall.EDQUOT {
+	if err := allocate(f.file, from, f.size+reserveBytes-from); IsFull(err) {
 		return false
 	}
 	f.reserved = f.size + reserveBytes // or the file system can't do this, and is not asked again soon
@@ -32,10 +35,14 @@ func (f *File) Unreserve() {
 }
 
 func (f *File) allocated() int64 {
-	const blockBytes = 512
 	info, err := f.file.Stat()
 	if err != nil {
 		return 0
 	}
+	return allocatedBytes(info)
+}
+
+func allocatedBytes(info fs.FileInfo) int64 {
+	const blockBytes = 512
 	return info.Sys().(*syscall.Stat_t).Blocks * blockBytes
 }

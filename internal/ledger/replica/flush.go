@@ -57,14 +57,20 @@ func (r *Replica) askForFlush() {
 }
 
 // flush also trims the log, even after a failure, since that room may be what it lacks.
-// The log goes on from every checkpoint that is kept, so whoever takes one can follow.
+// Unless room is short, the log goes on from every checkpoint that is kept, so whoever takes one can follow.
 func (r *Replica) flush() error {
 	defer r.Flushed.Raise()
-	err := r.Catalog.Store().Flush()
+	store := r.Catalog.Store()
+	before := store.DiskBytes()
+	err := r.Spare().Lend(store.Flush)
+	r.Spare().Take(before - store.DiskBytes())
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.reviewLocked()
-	saved := r.Catalog.Store().Saved()
+	saved := store.Saved()
+	if r.Spare().IsShort() {
+		saved = saved[:1]
+	}
 	oldest := catalog.CheckpointOf(saved[len(saved)-1])
 	return errors.Join(err, r.log.Trim(oldest.Mark.Position))
 }

@@ -39,6 +39,8 @@ type seatDisk struct {
 	// edition is drawn each time that the file is written afresh. With the file's size, it tells this file from any earlier copy.
 	edition uint64
 	noteDir string // where each sync is noted, once the seat may vote or has matched its note
+	// spare lends room on a full disk, once the seat may vote.
+	spare *frames.Spare
 }
 
 // A seatFrame is one write. A file's first frame has the ID, the Edition and a Base.
@@ -137,7 +139,7 @@ func (d *seatDisk) leadingOn(base raftpb.SnapshotMetadata, f seatFrame) seatFram
 
 // save appends a frame, which is not durable until the file is synced.
 func (d *seatDisk) save(f seatFrame) error {
-	if err := appendFrame(d.file, f); err != nil {
+	if err := d.spare.Lend(func() error { return appendFrame(d.file, f) }); err != nil {
 		return err
 	}
 	return d.absorb(f)
@@ -191,11 +193,16 @@ func (d *seatDisk) rewrite() error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
+	var freed int64
+	if d.file != nil {
+		freed = d.file.Size()
+	}
 	d.close()
 	d.file = file
 	d.written = file.Size()
 	d.edition = edition
 	d.reserveNext()
+	d.spare.Take(freed)
 	return d.note()
 }
 
@@ -227,7 +234,7 @@ func (d *seatDisk) compact(to raftpb.SnapshotMetadata) error {
 	state := d.state()
 	state.Commit = max(state.Commit, to.Index)
 	d.hard.Store(&state)
-	return d.rewrite()
+	return d.spare.Lend(d.rewrite)
 }
 
 func (d *seatDisk) entriesAfter(index uint64) ([]raftpb.Entry, error) {

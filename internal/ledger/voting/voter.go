@@ -378,6 +378,7 @@ func (v *Voter) adopt(disk *seatDisk) error {
 		v.nextID = newSeatID()
 	}
 	disk.noteDir = v.NoteDir
+	disk.spare = v.Replica.Spare()
 	return errors.Join(err, disk.note())
 }
 

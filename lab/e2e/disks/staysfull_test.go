@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -24,7 +23,7 @@ func TestVersionsAreErasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
 		b.AwaitReady()
 	}
 	const atOnce = 50
-	versions := make([]harness.Object, 1000) // whose releases take over twice the reserve
+	versions := make([]harness.Object, 1000) // whose releases take several times the log's own reserve
 	var publishing errgroup.Group
 	publishing.SetLimit(atOnce)
 	for i := range versions {
@@ -53,5 +52,5 @@ func TestVersionsAreErasedHoweverLongMostVotersDisksStayFull(t *testing.T) {
 		symptom = releasing.Wait()
 		versions = versions[atOnce:]
 	}
-	knownbug.Expect(t, "full-voters-reserve-runs-out", symptom)
+	harness.Must(t, symptom)
 }
