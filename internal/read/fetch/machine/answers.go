@@ -215,13 +215,30 @@ func (m *Machine) Refused(from roster.Box, v object.Version, chunk int, why Refu
 	again := a.Source
 	switch why {
 	case Crowded:
-		again.Role = NoReferral
-		j.pointed = append(j.pointed, again)
+		a.isTurnedBack = len(instead) == 0
+		if a.isTurnedBack {
+			m.refund(a) // it has added nothing to any load
+		}
+		if !a.isTurnedBack || !j.isGuess() { // no guess is pressed on a box that is short of CPU
+			again.Role = NoReferral
+			j.pointed = append(j.pointed, again)
+		}
 	case Lost:
 		j.direct = true // other leads share its uplink
 	}
+	m.hedgeAgain(j, a)
 	m.queue(j)
 	return j.rec, true
+}
+
+// hedgeAgain follows a hedge's refusal. The requests before it are as late as they were.
+func (m *Machine) hedgeAgain(j *job, refused *attempt) {
+	for i := range j.attempts {
+		if a := &j.attempts[i]; a.open && a.sent < refused.sent {
+			a.due = refused.sent
+			m.wakeAt(a.due)
+		}
+	}
 }
 
 // point adds to the sources that others have named.

@@ -90,6 +90,7 @@ type attempt struct {
 	sent, renewed, due time.Duration
 	open, refused      bool
 	isPaidHedge        bool
+	isTurnedBack       bool   // because the box is short of CPU
 	flight             flight // for another site
 }
 
@@ -191,9 +192,16 @@ func (c *chooser) proceed(j *job, from Source, ok bool) {
 }
 
 // choose finds the source to try next: the first site-mate or Feeder that isn't slow, or else
-// whichever box should answer soonest.
+// whichever box should answer soonest. A trusted holder is asked once the others are late.
 func (c *chooser) choose(j *job) (best Source, ok bool) {
-	return c.chooseAmong(j, func(Source) bool { return true })
+	best, ok = c.chooseAmong(j, func(Source) bool { return true })
+	if !c.isFloorLate(j, best, ok) {
+		return best, ok
+	}
+	if trusted, hasOne := c.chooseTrustedHolder(j); hasOne {
+		return trusted, true
+	}
+	return best, ok
 }
 
 // chooseAmong is choose, of the sources that are allowed.
@@ -260,15 +268,28 @@ func (c *chooser) noteIgnored(a *attempt) {
 // late clears itself when its answer comes. One that sends nothing would otherwise stay the first
 // choice, and use up the hedges.
 //
-// A hedge that wins is given back, since the delay was not this box's or its uplink's.
+// When a hedge wins, all of the job's are given back, since the delay was not this box's or its uplink's.
 func (c *chooser) noteOvertaken(j *job, winner *attempt) {
-	if winner.isPaidHedge && j.asking() && len(c.ration.waiting) == 0 {
-		c.hedges = max(0, c.hedges-1)
+	hasWon := j.asking() && len(c.ration.waiting) == 0
+	for i := range j.attempts {
+		if a := &j.attempts[i]; hasWon && a.sent <= winner.sent {
+			c.refund(a)
+		}
 	}
 	for i := range j.attempts {
 		if a := &j.attempts[i]; a.open && !a.Mate && a.sent < winner.sent {
 			c.noteIgnored(a)
 		}
+	}
+	if winner.IsKept {
+		c.giveUpIgnored(j)
+	}
+}
+
+func (m *Machine) refund(a *attempt) {
+	if a.isPaidHedge {
+		a.isPaidHedge = false
+		m.hedges = max(0, m.hedges-1)
 	}
 }
 

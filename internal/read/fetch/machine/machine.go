@@ -71,6 +71,8 @@ type Source struct {
 	Mate bool
 	// Answered is set if it has just said that it has the chunk, where others may be out of reach and not yet suspects.
 	Answered bool
+	// IsKept is set if it is a trusted holder that stands in for a late floor.
+	IsKept bool
 	// RTT is the round trip, and Setup any time that it would take to connect.
 	RTT, Setup time.Duration
 }
@@ -96,6 +98,8 @@ type Contact struct {
 type View interface {
 	// Sources lists site-mates in the order in which to ask them, and the boxes in other sites that may have a chunk.
 	Sources(rec object.Record, chunk int) []Source
+	// TrustedHolders lists the boxes that are likeliest to have a kept copy, best first.
+	TrustedHolders(object.Record) []Source
 	Contact(roster.Box) Contact
 	// Arriving is when bytes last came of a message that a box has not finished, or zero.
 	Arriving(roster.Box) time.Duration

@@ -22,6 +22,7 @@ type script struct {
 	rec      object.Record
 	hashes   object.ChunkHashes
 	sources  []Source
+	trusted  []Source
 	suspects []roster.Box
 	arriving map[roster.Box]time.Duration
 	searches []Search
@@ -52,6 +53,7 @@ func play(t *testing.T, sources ...Source) *script {
 }
 
 func (s *script) Sources(object.Record, int) []Source   { return s.sources }
+func (s *script) TrustedHolders(object.Record) []Source { return s.trusted }
 func (s *script) BoxesInSite() int                      { return 1 + s.mates }
 func (s *script) Starved() bool                         { return false }
 func (s *script) Arriving(box roster.Box) time.Duration { return s.arriving[box] }

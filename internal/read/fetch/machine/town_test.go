@@ -92,10 +92,11 @@ func (t *town) run() {
 
 func (s *townSite) rtt(other *townSite) time.Duration { return 5*ms + (s.place - other.place).Abs() }
 
-func (b *townBox) BoxesInSite() int                  { return len(b.site.boxes) }
-func (b *townBox) Starved() bool                     { return false }
-func (b *townBox) Arriving(roster.Box) time.Duration { return 0 }
-func (b *townBox) Contact(roster.Box) Contact        { return Contact{MayAnswer: true} }
+func (b *townBox) BoxesInSite() int                      { return len(b.site.boxes) }
+func (b *townBox) TrustedHolders(object.Record) []Source { return nil }
+func (b *townBox) Starved() bool                         { return false }
+func (b *townBox) Arriving(roster.Box) time.Duration     { return 0 }
+func (b *townBox) Contact(roster.Box) Contact            { return Contact{MayAnswer: true} }
 
 func (b *townBox) Sources(rec object.Record, _ int) (sources []Source) {
 	for _, h := range b.town.holders[rec.Version] {
