@@ -16,6 +16,28 @@ Thirteen sites of 30 have 40% of their CPU. The figures are the share of reads t
 | For all, and at once if the best holder left has been overtaken. | | 20% | The 6 MB still took 17 s at a box whose lead had made the hedge. |
 | And the version's other chunks give up those holders, and all hedges of a job that wins are given back. | | 32% | A wrong guess: the budget was never spent. |
 | And a hedge that is turned back is followed by the next at once, and no guess insists. | | 8% | A trace showed both. Reads had joined guesses that were pressed on a late box, and hedges were a second apart. |
-| **The same, but silence counts only for a version of one piece.** | SMALL | LARGE | Telling the trusted holder's own readers had only moved the 6 MB's wait to its site-mate. |
+| **The same, but silence counts only for a version of one piece.** | 6% | 10% | Telling the trusted holder's own readers had only moved the 6 MB's wait to its site-mate. |
 
 A search for each such read was not built. It asks twelve trusted boxes, which among 4,000 would be about 50,000 questions a second.
+
+## Late site-mates
+
+Some of a site's 18 boxes have 35% of their CPU. The figures are for the misses of the others.
+
+| | six starved: over 1 s, p99 | a well box's CPU, of its calm |
+| --- | --- | --- |
+| before | 12.5%, 5,860 ms | 1.6 |
+| **A box whose own lag is 50 ms at five looks stands aside, if a quarter of its site has under 10 ms.** | none, 13 ms | 1.2 |
+
+| option, not built | why not |
+| --- | --- |
+| Stand aside whatever the site-mates' state. | A site that is all overloaded would have no leads, and fetch each chunk once for each box. If one box were well by chance, it would get every role. |
+| Pass a lead over on one word that it is late, as a far holder is. | That word lasts a hundred times the lag. One pause of 50 ms would move a share of the cache for 5 s. |
+| A free hedge of a late lead. | Every miss would first wait half a second, and the lead would still be sent the work. |
+
+Where under a quarter are well, nobody stands aside, but the well boxes pass the late ones over for their own misses.
+
+## The connection's reader
+
+Readers' notices now wait in a line of their own for each connection, and the ledger's are taken at once. A goroutine for each chunk was not built: thousands would meet at the fetcher's lock.
+The ledger's messages have their own allowance of handlers, and those of up to 16 KB pass readers' chunks in the sender's queue.

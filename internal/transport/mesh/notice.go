@@ -139,6 +139,11 @@ func (c *connection) send(n notice) bool {
 	return c.Send(n.Message, route)
 }
 
+// TakeMayWait holds for readers' messages, which meet the locks of the relay or of the fetcher.
+func (c *connection) TakeMayWait(kind peer.Kind, route []byte) bool {
+	return route != nil || c.mesh.inline[kind] != nil && !kind.OfLedger()
+}
+
 // Take passes on a notice that is for another box, or gives it to its inline handler if it has one.
 func (c *connection) Take(msg peer.Message, route []byte) bool {
 	m := c.mesh

@@ -78,7 +78,8 @@ type Reply struct {
 // and never Trusted: it says where to answer, and must not be taken as a sign of life or as a right.
 type Handler func(ctx context.Context, from roster.Member, m Message) ([]byte, error)
 
-// An InlineHandler takes one Kind of notice on the goroutine that reads the connection, and so must not block.
+// An InlineHandler takes one Kind of notice in turn with the connection's others, and so may wait only for a lock.
+// One of the ledger's runs on the goroutine that reads the connection, and passes the rest.
 // Several connections may call it at once. It may call Send. It owns the body, which has no spare capacity.
 type InlineHandler = func(from roster.Member, m Message)
 
@@ -137,7 +138,7 @@ type Network interface {
 	Self() roster.Member
 	// Handle registers the handler for a kind. Call it before the network runs.
 	Handle(Kind, Handler)
-	// HandleInline is Handle for notices that are taken with no goroutine or wake-up. Requests of that kind are refused.
+	// HandleInline is Handle for notices that need no goroutine of their own. Requests of that kind are refused.
 	HandleInline(Kind, InlineHandler)
 	// Call sends a request, connecting if need be, and waits for the reply or for ctx. It never retries. A box may call itself.
 	// A request that may be relayed is never the cause of a second way being tried, and fails at once if its site is silent.

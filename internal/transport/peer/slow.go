@@ -1,6 +1,10 @@
 package peer
 
-import "harborline.example/tidewater/internal/roster"
+import (
+	"time"
+
+	"harborline.example/tidewater/internal/roster"
+)
 
 // SlowLast returns the candidates for a role in their given order, but for those that are Slow, which follow all the rest.
 func SlowLast[T roster.Box | roster.Member](net Network, candidates []T) []T {
@@ -27,4 +31,18 @@ func putLast[T roster.Box | roster.Member](net Network, candidates []T, isLast f
 		}
 	}
 	return append(ordered, slow...)
+}
+
+// allowedTrips are those of a request that needs a new connection, or whose handler must itself ask another box.
+const allowedTrips = 4
+
+// Allow is the time to give a call, which would get so long if round trips took none. It follows those that the box's answers
+// have lately taken, so a late link or a starved box costs only time. A suspect gets no more.
+func Allow(net Network, to roster.Member, usual time.Duration) time.Duration {
+	link := net.Link(to.Box)
+	if link.Suspect {
+		return usual
+	}
+	rtt, _ := net.RTT(to.Site)
+	return usual + allowedTrips*(rtt+link.Detour+link.Service)
 }

@@ -198,6 +198,8 @@ func (o owner) Take(m peer.Message, route []byte) bool {
 	return route != nil
 }
 
+func (owner) TakeMayWait(peer.Kind, []byte) bool { return false }
+
 func (owner) Go(job func())          { go job() }
 func (owner) Heard(time.Time)        {}
 func (owner) Measured(time.Duration) {}

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/serial"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -24,14 +25,17 @@ var (
 	ErrGoodbye = errors.New("the connection was closed by agreement")
 )
 
-// An Owner is told what happens on a Conn. But for Go, it is called with no lock held. Only Serve may block.
+// An Owner is told what happens on a Conn. But for Go, it is called with no lock held. Only Serve may block,
+// and Take where it has said that it may.
 type Owner interface {
 	// Go runs a job on another goroutine.
 	Go(job func())
 	// Serve answers a request, or takes a notice that Take has left.
 	Serve(ctx context.Context, m peer.Message, route []byte) ([]byte, error)
-	// Take is offered each notice on the reader's goroutine, and reports whether it has dealt with it.
+	// Take is offered each notice, and reports whether it has dealt with it.
 	Take(m peer.Message, route []byte) bool
+	// TakeMayWait reports whether that may wait for a lock. Such notices are offered in turn, and not on the reader's goroutine.
+	TakeMayWait(kind peer.Kind, route []byte) bool
 	// Heard is called for each frame that arrives.
 	Heard(now time.Time)
 	// Measured is called with the round trip of each ping.
@@ -50,6 +54,7 @@ type Conn struct {
 	stream io.ReadWriter // TLS, over wire
 	owner  Owner
 	loads  Loads
+	inTurn serial.Queue // the notices whose Take may wait
 	// Notices are handled under boxLife, so that they outlast an orderly goodbye. Requests are handled under life.
 	boxLife, life context.Context
 	end           context.CancelCauseFunc
@@ -114,6 +119,7 @@ func (c *Conn) Close(why error) { c.end(why) }
 func (c *Conn) Call(ctx context.Context, m peer.Message) (peer.Reply, error) {
 	start := time.Now()
 	pending := &call{request: outgoing{header: header{typ: typeRequest, class: m.Class, kind: m.Kind}, body: m.Body}, done: make(chan answer, 1)}
+	pending.request.rank = rankOf(m.Kind, m.Body)
 	if err := c.begin(pending); err != nil {
 		return peer.Reply{}, err
 	}
@@ -183,10 +189,12 @@ func (c *Conn) Send(m peer.Message, route []byte) bool {
 	c.mu.Lock()
 	open := c.goodbyeType == 0 && c.life.Err() == nil
 	limit := MaxNoticeBacklogBytes
+	rank := rankOf(m.Kind, m.Body)
 	if m.Ahead {
 		limit = maxQueuedBytes
+		rank = foremost
 	}
-	queued := open && c.queue.push(&outgoing{header: h, body: m.Body, ref: m.Ref, ahead: m.Ahead}, limit)
+	queued := open && c.queue.push(&outgoing{header: h, body: m.Body, ref: m.Ref, rank: rank}, limit)
 	if queued {
 		c.noticed = true
 		if m.Ahead && !c.writing { // with no wait for the goroutines that are ready

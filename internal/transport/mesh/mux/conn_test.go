@@ -24,13 +24,14 @@ type handler func(context.Context, peer.Message) ([]byte, error)
 func (h handler) Serve(ctx context.Context, m peer.Message, _ []byte) ([]byte, error) {
 	return h(ctx, m)
 }
-func (handler) Take(peer.Message, []byte) bool { return false }
-func (handler) Heard(time.Time)                {}
-func (handler) Measured(time.Duration)         {}
-func (handler) Sending(peer.Kind, int)         {}
-func (handler) Go(job func())                  { go job() }
-func (handler) Narrow(bool)                    {}
-func (handler) Leaving(bool)                   {}
+func (handler) Take(peer.Message, []byte) bool     { return false }
+func (handler) TakeMayWait(peer.Kind, []byte) bool { return false }
+func (handler) Heard(time.Time)                    {}
+func (handler) Measured(time.Duration)             {}
+func (handler) Sending(peer.Kind, int)             {}
+func (handler) Go(job func())                      { go job() }
+func (handler) Narrow(bool)                        {}
+func (handler) Leaving(bool)                       {}
 
 func echo(_ context.Context, m peer.Message) ([]byte, error) { return m.Body, nil }
 

@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// These bound, for each class, the messages that are being handled at once. Beyond them a request is refused and a notice is dropped.
+// These bound, for each load, the messages that are being handled at once. Beyond them a request is refused and a notice is dropped.
 const (
 	// maxHandlers are from any one box. maxQueuedBytes bounds their size.
 	maxHandlers = 1024
@@ -19,7 +19,21 @@ const (
 )
 
 // A Load is the messages that are being handled for all the Conns that share it. The zero Load is ready.
-type Load [classes]load
+type Load [loads]load
+
+// Each class has a load. So have the ledger's urgent messages, which no crowd of readers may shut out, and the notices that wait their turn.
+const (
+	ledgerLoad = classes + iota
+	inTurnLoad
+	loads
+)
+
+func loadOf(m peer.Message) int {
+	if m.Class == peer.Urgent && m.Kind.OfLedger() {
+		return ledgerLoad
+	}
+	return int(m.Class)
+}
 
 type load struct{ handlers, bytes atomic.Int64 }
 
@@ -46,10 +60,10 @@ type account struct {
 }
 
 // admit counts a message as being handled, or returns nil if there is no room for it.
-func (l Loads) admit(m peer.Message) *account {
-	a := &account{sender: &l.Sender[m.Class], all: &l.All[m.Class]}
+func (l Loads) admit(which, bytes int) *account {
+	a := &account{sender: &l.Sender[which], all: &l.All[which]}
 	a.count(1, 0)
-	if !a.Hold(len(m.Body)) {
+	if !a.Hold(bytes) {
 		a.close()
 		return nil
 	}

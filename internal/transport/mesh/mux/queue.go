@@ -18,19 +18,36 @@ const (
 // An outgoing frame waits in a queue until its last piece has been taken.
 type outgoing struct {
 	header
-	body   []byte // what has not been taken yet
-	ref    buffer.Ref
-	queued bool
-	// ahead is peer.Message's Ahead.
-	ahead      bool
+	body       []byte // what has not been taken yet
+	ref        buffer.Ref
+	queued     bool
+	rank       rank
 	prev, next *outgoing
+}
+
+// A rank lets a frame pass those of its class that have a lower one.
+type rank uint8
+
+const (
+	usual    rank = iota
+	news          // the ledger's messages, of up to newsBytes
+	foremost      // peer.Message's Ahead
+	// newsBytes holds many entries. What is larger is a backlog, which may not keep readers waiting.
+	newsBytes = 16 << 10
+)
+
+func rankOf(kind peer.Kind, body []byte) rank {
+	if kind.OfLedger() && len(body) <= newsBytes {
+		return news
+	}
+	return usual
 }
 
 // isBegun reports whether a piece of the frame has been taken. The rest must then follow.
 func (f *outgoing) isBegun() bool { return len(f.body) < f.length }
 
 // A queue holds a connection's outgoing frames: strictly by class, and within a class first in,
-// first out, but for those that go ahead. The lists are intrusive so that a cancelled frame leaves at once.
+// first out, within each rank. The lists are intrusive so that a cancelled frame leaves at once.
 type queue struct {
 	lists [classes]struct {
 		head, tail *outgoing
@@ -54,9 +71,9 @@ func (q *queue) push(f *outgoing, limit int) bool {
 	f.length = len(f.body)
 	f.queued = true
 	f.prev = list.tail
-	if f.ahead {
+	if f.rank != usual {
 		f.prev = nil
-		for next := list.head; next != nil && (next.ahead || next.isBegun()); next = next.next {
+		for next := list.head; next != nil && (next.rank >= f.rank || next.isBegun()); next = next.next {
 			f.prev = next
 		}
 	}

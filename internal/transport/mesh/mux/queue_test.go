@@ -8,14 +8,14 @@ import (
 
 func TestFramesThatGoAheadKeepTheirOrderAndPassAllButOneThatHasBegun(t *testing.T) {
 	var q queue
-	push := func(body string, ahead bool) { q.push(&outgoing{body: []byte(body), ahead: ahead}, maxQueuedBytes) }
-	push("ab", false)
-	push("c", false)
-	push("1", true)
+	push := func(body string, r rank) { q.push(&outgoing{body: []byte(body), rank: r}, maxQueuedBytes) }
+	push("ab", usual)
+	push("c", usual)
+	push("1", foremost)
 	sent := string(q.take(peer.Urgent, 1).bytes) + string(q.take(peer.Urgent, 1).bytes)
-	push("2", true)
-	push("d", false)
-	push("3", true)
+	push("2", foremost)
+	push("d", usual)
+	push("3", foremost)
 	for !q.empty() {
 		sent += string(q.take(peer.Urgent, 1).bytes)
 	}

@@ -192,18 +192,42 @@ func (c *Conn) answered(h header, body []byte, now time.Time) {
 	}
 }
 
-// asked starts a handler for a request or a notice.
+// asked deals with a request or a notice, and waits for nothing.
 func (c *Conn) asked(h header, body buffer.Bytes, now time.Time) error {
 	m := peer.Message{Kind: h.kind, Class: h.class, Tag: h.tag, Body: body.Data, Ref: body.Ref}
-	if h.typ != typeRequest && c.owner.Take(m, h.route) {
+	switch {
+	case h.typ == typeRequest:
+	case c.owner.TakeMayWait(h.kind, h.route):
+		c.takeInTurn(h, m)
+		return nil
+	case c.owner.Take(m, h.route):
 		return nil
 	}
+	return c.startHandler(h, m, now)
+}
+
+// takeInTurn drops a notice if too many are waiting already.
+func (c *Conn) takeInTurn(h header, m peer.Message) {
+	held := c.loads.admit(inTurnLoad, len(m.Body))
+	if held == nil {
+		return
+	}
+	c.inTurn.Add(func() {
+		isTaken := c.owner.Take(m, h.route)
+		held.close()
+		if !isTaken {
+			_ = c.startHandler(h, m, time.Time{}) // only a request can fail
+		}
+	}, c.owner.Go)
+}
+
+func (c *Conn) startHandler(h header, m peer.Message, now time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if h.typ == typeRequest && c.requests[h.id] != nil {
 		return fmt.Errorf("%w: two requests have the id %d", errProtocol, h.id)
 	}
-	held := c.loads.admit(m)
+	held := c.loads.admit(loadOf(m), len(m.Body))
 	if held == nil {
 		if h.typ == typeRequest {
 			c.refuseBusyLocked(h)
@@ -250,7 +274,7 @@ func (c *Conn) serveRequest(ctx context.Context, r *request, h header, m peer.Me
 	r.held.close()
 	queued := false
 	if c.requests[h.id] == r { // otherwise it was cancelled
-		r.answer = outgoing{header: reply, body: body}
+		r.answer = outgoing{header: reply, body: body, rank: rankOf(h.kind, body)}
 		queued = c.queue.push(&r.answer, maxQueuedBytes)
 		if !queued {
 			delete(c.requests, h.id)
