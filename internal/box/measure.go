@@ -133,7 +133,7 @@ func (b *box) measureMesh(p *metrics.Page) {
 	p.Gauge("peers_warm", "Boxes with an open connection.", float64(mesh.Warm))
 	p.Gauge("peers_suspect", "Boxes that have stopped answering.", float64(mesh.Suspect))
 	p.Gauge("peers_slow", "Boxes that this one passes over, because they are slow or stopping.", float64(mesh.Slow))
-	p.Flag("found_slow", "1 while most of its site-mates find this box slow.", mesh.FoundSlow)
+	p.Flag("found_slow", "1 while this box stands aside, since its site-mates find it slow or it is short of CPU.", mesh.FoundSlow)
 	p.Flag("cut_off", "1 while most other sites are silent.", mesh.CutOff)
 	p.Counter("peer_dials_total", "Attempts to connect to another box.", uint64(mesh.Dials))
 	p.Gauge("peer_lanes", "Extra connections that the box has opened, to send more at once.", float64(mesh.Lanes))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
@@ -14,14 +15,12 @@ import (
 // It says so to publishers and trusted holders too, who can then give their copies to another.
 
 const (
-	// A box is late from lateLag on, which is more than any other holder would add to a read.
-	lateLag = 50 * time.Millisecond
 	// Its word lasts lateLifeFactor times its lag, up to longestLateLife. The next request then finds out.
 	lateLifeFactor  = 100
 	longestLateLife = 20 * time.Second
 )
 
-func (m *Mesh) isLate() bool { return m.cfg.Liveness.Lag() >= lateLag }
+func (m *Mesh) isLate() bool { return m.cfg.Liveness.Lag() >= liveness.LateLag }
 
 // isTheirsLate reports whether the other end says that it is late. A box that is late itself
 // disregards that, since the rest may be no better.
@@ -49,7 +48,7 @@ func (c *connection) sayIfLate(m peer.Message) {
 	}
 	lag := c.mesh.cfg.Liveness.Lag()
 	now := time.Now()
-	if lag < lateLag || now.Before(c.saidLateUntil.Load()) {
+	if lag < liveness.LateLag || now.Before(c.saidLateUntil.Load()) {
 		return
 	}
 	life := min(lateLifeFactor*lag, longestLateLife)

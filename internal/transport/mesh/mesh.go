@@ -110,8 +110,9 @@ type Mesh struct {
 	mateAskedAt time.Time
 	upkeep      upkeep
 	survey      survey
-	// This box stands aside while it has withdrawn, by StandAside, or is outvoted by site-mates that find it slow.
-	withdrawn, outvoted bool
+	// This box stands aside while it has withdrawn, by StandAside, is outvoted by site-mates that find it slow, or is overstrained by its own account.
+	withdrawn, outvoted, overstrained bool
+	strain                            liveness.Strain
 	// accused is whether any site-mate finds it slow.
 	accused bool
 	// usualControl is the delay of the median site-mate, as a trial would count it.

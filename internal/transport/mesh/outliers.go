@@ -23,8 +23,7 @@ const (
 	mateProbeBytes = 16 << 10
 	// In a site of more than usualMates, each probes an outlier that much less often.
 	usualMates = 8
-	// A box that is judgeLag late itself finds all others late, and judges none of them.
-	judgeLag = 50 * time.Millisecond
+	// A box that is late itself finds all others late, and judges none of them.
 	// Nor does one that finds over one in lateOneIn of its site-mates as late, and more than a
 	// round's controls can outvote. Then the site is busy, and moving roles would only add to its
 	// work.
@@ -37,7 +36,7 @@ func (m *Mesh) Straggled(box roster.Box, bytes int) {
 	defer m.mu.Unlock()
 	l := m.links[box]
 	switch {
-	case l == nil || l.current == nil || m.isLateJudge():
+	case l == nil || l.current == nil || m.isLate():
 	case l.current.isFar():
 		l.alive.Far.Straggled(time.Now())
 	default:
@@ -58,7 +57,7 @@ func (c *connection) weighAnswer(path liveness.Path, took time.Duration) {
 		c.link.promptAt.Store(now)
 		m.farPromptAt.Store(now)
 	}
-	if !isLate || m.isLateJudge() || !m.mu.TryLock() {
+	if !isLate || m.isLate() || !m.mu.TryLock() {
 		return
 	}
 	defer m.mu.Unlock()
@@ -102,16 +101,14 @@ func (m *Mesh) askAfterDiskLocked(l *link) {
 	}
 }
 
-func (m *Mesh) isLateJudge() bool { return m.cfg.Liveness.Lag() >= judgeLag }
-
 // mayJudgeLocked reports whether a site-mate's lateness would say anything of that box alone.
 func (m *Mesh) mayJudgeLocked() bool {
-	if m.isLateJudge() {
+	if m.isLate() {
 		return false
 	}
 	late := 0
 	for _, c := range m.mates {
-		if c.link.alive.Service() >= judgeLag && !c.theirs.aside {
+		if c.link.alive.Service() >= liveness.LateLag && !c.theirs.aside {
 			late++
 		}
 	}
@@ -247,9 +244,11 @@ func (m *Mesh) announceVerdictLocked(l *link) {
 
 // slow is peer.Link's Slow. Like fit, it needs Mesh.mu. To pass a site-mate over is to fetch its
 // share of the cache again, so that waits until the site agrees, or the verdict is upheld.
+// But a box with time to spare waits for no site-mate that is late, even where too many are for them to stand aside.
 func (l *link) slow() bool {
 	c := l.current
-	return c != nil && c.theirs.aside || l.alive.Trial.Upheld() || l.alive.Far.Slow(time.Now())
+	isPassedOver := c != nil && (c.theirs.aside || c.theirs.late && !c.mesh.strain.Busy())
+	return isPassedOver || l.alive.Trial.Upheld() || l.alive.Far.Slow(time.Now())
 }
 
 func (l *link) fit() bool { return !l.slow() && !l.alive.Trial.Outlier() && !l.alive.Suspect() }

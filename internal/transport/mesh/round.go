@@ -52,7 +52,7 @@ func (m *Mesh) nextRound(l *link, first liveness.Path) (round, bool) {
 	r := round{subject: l.current, path: first, bytes: l.probeBytes}
 	r.controls = m.controlsLocked(l.current)
 	r.isOfOutlier = l.alive.Trial.Outlier()
-	r.mayRun = m.mayJudgeLocked() || r.isOfOutlier && !m.isLateJudge() // which may clear it
+	r.mayRun = m.mayJudgeLocked() || r.isOfOutlier && !m.isLate() // which may clear it
 	return r, true
 }
 

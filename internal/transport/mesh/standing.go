@@ -10,10 +10,15 @@ import (
 
 // Boxes that disagreed about a lead would each bring its chunks over the uplink. So a box tells a site-mate when it finds it slow,
 // and one that most of its site-mates find slow stands aside: it asks all of its peers to pass it over, and passes itself over too.
+// So does one that knows itself to be short of CPU, if enough of the site is not.
 // A box can say that only of itself, so the word of a stolen one costs no other its roles.
 
-// invitationLife ends the trials of a box that is ailing, but no slower than the others.
-const invitationLife = 10 * time.Second
+const (
+	// invitationLife ends the trials of a box that is ailing, but no slower than the others.
+	invitationLife = 10 * time.Second
+	// A late box stands aside if one in idleOneIn of its site's boxes have time to spare. Fewer would be swamped in their turn.
+	idleOneIn = 4
+)
 
 // A standing is what a box has said on one connection, and ends with that connection.
 type standing struct {
@@ -22,24 +27,29 @@ type standing struct {
 	aside, accuses bool
 	// ailing invites a site-mate to try the sender, whose disk is slow, or which another finds slow. One that asks it for nothing would not find out.
 	ailing bool
+	// busy and late are the sender's liveness.Strain. Only site-mates are told.
+	busy, late bool
 }
 
 func (s standing) tag() (tag [16]byte) {
 	binary.BigEndian.PutUint64(tag[:], s.serial)
-	if s.aside {
-		tag[8] = 1
-	}
-	if s.accuses {
-		tag[9] = 1
-	}
-	if s.ailing {
-		tag[10] = 1
+	for i, isSet := range [...]bool{s.aside, s.accuses, s.ailing, s.busy, s.late} {
+		if isSet {
+			tag[8+i] = 1
+		}
 	}
 	return tag
 }
 
 func parseStanding(tag [16]byte) standing {
-	return standing{serial: binary.BigEndian.Uint64(tag[:]), aside: tag[8] != 0, accuses: tag[9] != 0, ailing: tag[10] != 0}
+	return standing{
+		serial:  binary.BigEndian.Uint64(tag[:]),
+		aside:   tag[8] != 0,
+		accuses: tag[9] != 0,
+		ailing:  tag[10] != 0,
+		busy:    tag[11] != 0,
+		late:    tag[12] != 0,
+	}
 }
 
 // StandAside has every peer pass this box over for every role, or with false, no longer. It goes on answering
@@ -47,14 +57,15 @@ func parseStanding(tag [16]byte) standing {
 func (m *Mesh) StandAside(aside bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.setStandingLocked(aside, m.outvoted)
+	m.setStandingLocked(&m.withdrawn, aside)
 }
 
-func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted }
+func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted || m.overstrained }
 
 // reviewStandingsLocked is a tick's work.
 func (m *Mesh) reviewStandingsLocked() {
 	m.countAccusersLocked()
+	m.weighStrainLocked()
 	for _, c := range m.mates {
 		m.tellStandingLocked(c)
 		if c.theirs.ailing && time.Since(c.ailingAt) < invitationLife {
@@ -78,13 +89,32 @@ func (m *Mesh) countAccusersLocked() {
 	} else if m.outvoted && !outvoted {
 		m.cfg.Log.Info("site-mates no longer find this box slow")
 	}
-	m.setStandingLocked(m.withdrawn, outvoted)
+	m.setStandingLocked(&m.outvoted, outvoted)
 }
 
-func (m *Mesh) setStandingLocked(withdrawn, outvoted bool) {
+// weighStrainLocked has this box stand aside while it is short of CPU, and its site-mates can do its work.
+func (m *Mesh) weighStrainLocked() {
+	idle := 0
+	for _, c := range m.mates {
+		if !c.theirs.busy && !c.theirs.aside && !c.link.alive.Suspect() {
+			idle++
+		}
+	}
+	lag := m.cfg.Liveness.Lag()
+	m.strain.Look(lag, idleOneIn*idle > len(m.mates), time.Now())
+	overstrained := m.strain.Aside()
+	if overstrained && !m.overstrained {
+		m.cfg.Log.Warn("standing aside, because this box is short of CPU", "lag", lag.Round(time.Millisecond))
+	} else if m.overstrained && !overstrained {
+		m.cfg.Log.Info("no longer standing aside for want of CPU")
+	}
+	m.setStandingLocked(&m.overstrained, overstrained)
+}
+
+// setStandingLocked sets one of the reasons for standing aside.
+func (m *Mesh) setStandingLocked(reason *bool, holds bool) {
 	was := m.isAsideLocked()
-	m.withdrawn = withdrawn
-	m.outvoted = outvoted
+	*reason = holds
 	if m.isAsideLocked() == was {
 		return
 	}
@@ -101,6 +131,8 @@ func (m *Mesh) tellStandingLocked(c *connection) {
 	if !c.isFar() {
 		now.accuses = c.link.alive.Trial.Outlier()
 		now.ailing = m.accused || m.cfg.Liveness.Disk.Ailing()
+		now.busy = m.strain.Busy()
+		now.late = m.strain.Late()
 	}
 	if now != c.ours {
 		now.serial++

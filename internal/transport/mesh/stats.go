@@ -10,7 +10,7 @@ import (
 type Stats struct {
 	// Warm, Suspect and Slow count boxes.
 	Warm, Suspect, Slow int
-	// FoundSlow is whether most of its site-mates find this box slow.
+	// FoundSlow is whether most of its site-mates find this box slow, or it stands aside for want of CPU.
 	FoundSlow bool
 	// CutOff is whether most other sites have been found silent.
 	CutOff bool
@@ -75,7 +75,7 @@ func (m *Mesh) Stats() Stats {
 	stats.Splices = m.hosting.splices
 	stats.SplicedBytes = m.traffic.splicedBytes.Load()
 	stats.Warm = m.open
-	stats.FoundSlow = m.outvoted
+	stats.FoundSlow = m.outvoted || m.overstrained
 	stats.Lanes = m.lanesOut
 	stats.HeldBack = heldBack(m.tcp)
 	stats.CutOff = m.sites.CutOff()
