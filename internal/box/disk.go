@@ -67,6 +67,9 @@ func (b *box) fitBudget() {
 	if available, err := b.volume.Available(); err == nil {
 		b.diskFull.Store(!b.budget.Fit(available - b.ledger.Headroom()))
 	}
+	if inodes, err := b.volume.FreeInodes(); err == nil {
+		b.budget.SetFreeInodes(inodes)
+	}
 }
 
 // watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers. It ends the box's run if the disk is emptied.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"iter"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
@@ -15,6 +16,7 @@ const (
 	EndedUnknown       = catalog.EndedUnknown
 	WrittenOff         = catalog.WrittenOff
 	EndedByNoPublisher = catalog.EndedByNoPublisher
+	EndedByRule        = catalog.EndedByRule
 	MaxWriteOffs       = catalog.MaxWriteOffs
 )
 
@@ -27,6 +29,12 @@ func (view *View) EndingOf(upload object.UploadID, above object.Version) Ending 
 func (view *View) LastErasureByRule() object.Version {
 	return view.catalog.Summary().WriteOffs.LastByRule
 }
+
+// ReadableFiles yields the files that a name leads to.
+func (view *View) ReadableFiles() iter.Seq[object.FloorFile] { return view.catalog.ReadableFiles() }
+
+// IsReadable reports whether a version is among those.
+func (view *View) IsReadable(v object.Version) bool { return view.catalog.IsReadable(v) }
 
 // WriteOff records that some uploads ended with no commit. Before Format6 it does nothing.
 func (w *Writer) WriteOff(ctx context.Context, uploads []object.UploadID) error {

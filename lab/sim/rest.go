@@ -105,7 +105,7 @@ func (s *sim) diskComplaint() string {
 		for _, path := range b.disk.Paths() {
 			isRemains := func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && s.wasDestroyedUnsaved(v) }
 			isEmptyLog := strings.HasPrefix(path, store.CopyLogDir) && len(b.disk.Files(path)[path]) == 0
-			if isEmptyLog || strings.HasPrefix(path, store.SidecarDir) || s.mayKeep(b, path) || slices.ContainsFunc(s.history.order, isRemains) {
+			if isEmptyLog || strings.HasPrefix(path, store.SidecarDir) || strings.HasPrefix(path, store.TrashIndexDir) || s.mayKeep(b, path) || slices.ContainsFunc(s.history.order, isRemains) {
 				continue
 			}
 			if !slices.ContainsFunc(s.live(), func(v *version) bool { return strings.HasPrefix(path, floorPath(v.Record)) && v.intactOn(b.disk) }) {

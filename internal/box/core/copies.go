@@ -105,6 +105,8 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 	}
 	cfg.Ledger.Watch(func(change ledger.Change) {
 		switch {
+		case change.Reset:
+			engine.MayHaveMissedErasures()
 		case change.Successor.Version != 0:
 			published(change.Successor, change.Previous)
 		case change.Record.Version == 0: // the change is to no object
@@ -139,7 +141,6 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Pull:        c.Delivery.PullToKeep,
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return c.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return c.Repairer.IsLettingGo(v) },
-		Unrecorded:  func() (int64, bool) { return c.Repairer.Unrecorded() },
 		Log:         cfg.Log,
 	})
 	publisher := publish.New(publish.Config{Net: cfg.Net, Ledger: cfg.Ledger, Orders: engine.Orders, Distrusts: c.TrustedHolder.Distrusts})

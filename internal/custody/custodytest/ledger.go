@@ -88,6 +88,7 @@ type view struct {
 	watchers        []func(ledger.Change)
 	applying        sync.Mutex
 	isBeingReplaced atomic.Bool
+	isOutOfRoom     atomic.Bool
 
 	mu sync.Mutex
 	*tables

@@ -42,7 +42,6 @@ func (b *Box) wireTrustedHolder(cfg *repair.Config, disk store.Disk, budget *sto
 		},
 		Rebuild:     func(ctx context.Context, rec object.Record) error { return b.Repairer.Rebuild(ctx, rec) },
 		IsLettingGo: func(v object.Version) bool { return b.Repairer.IsLettingGo(v) },
-		Unrecorded:  func() (int64, bool) { return b.Repairer.Unrecorded() },
 	})
 	cfg.TrustedHolders = dormantTrustedHolder{TrustedHolder: b.TrustedHolder, box: b}
 }

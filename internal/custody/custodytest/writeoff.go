@@ -2,6 +2,7 @@ package custodytest
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -64,3 +65,26 @@ func (n *Network) TakeSnapshot(name roster.Box, delay time.Duration) {
 		watch(ledger.Change{Reset: true, Roster: true})
 	}
 }
+
+func (v *view) ReadableFiles() iter.Seq[object.FloorFile] {
+	var files []object.FloorFile
+	for _, set := range v.Copysets() {
+		files = append(files, v.Contents(set.ID)...)
+	}
+	return slices.Values(slices.DeleteFunc(files, func(f object.FloorFile) bool { return !v.IsReadable(f.Version) }))
+}
+
+func (v *view) IsReadable(version object.Version) bool {
+	rec, found := v.Lookup(version)
+	return found && !rec.Staged
+}
+
+// RunOutOfRoom has a box's ledger say that it has no room, or has some again.
+func (n *Network) RunOutOfRoom(name roster.Box, isOut bool) {
+	n.Box(name).view.isOutOfRoom.Store(isOut)
+}
+
+func (v *view) IsOutOfRoom() bool { return v.isOutOfRoom.Load() }
+
+// Headroom is a ledger's that needs little.
+func (v *view) Headroom() int64 { return 100_000 }

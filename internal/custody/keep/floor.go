@@ -117,34 +117,3 @@ func isMissing(floor *store.Floor, upload object.UploadID) bool {
 	_, err := floor.Size(upload)
 	return errors.Is(err, store.ErrAbsent) || errors.Is(err, fs.ErrNotExist)
 }
-
-// Discard implements repair.Keepers. A trusted box trashes the file, unless it saw that no rule
-// erased it, or the ledger has written it off.
-func (k *TrustedHolder) Discard(was object.Record, wasSeen bool) (err error) {
-	k.erasures.mu.Lock()
-	byRule, isByRule := k.erasures.onFloor[was.Upload]
-	k.erasures.mu.Unlock()
-	var unseen erasure
-	switch {
-	case isByRule || !k.isWorthTrashing(was):
-	case !wasSeen:
-		label, _ := k.cfg.Floor.Label(was.Upload)
-		unseen = k.judgeUnseen(was, positionBelow(label.Version, label.Since))
-	case was.Version == 0:
-		k.noteFailure(was.Upload)
-	}
-	switch {
-	case isByRule:
-		err = k.shelf.trashFloorCopy(k.cfg.Floor, byRule, noteOf(byRule), k.ledgerMs())
-	case unseen.isInTrash:
-		err = k.shelf.trashFloorCopy(k.cfg.Floor, was, unseen.note, k.ledgerMs())
-	default:
-		err = k.cfg.Floor.Remove(was.Upload)
-	}
-	if err == nil {
-		k.erasures.mu.Lock()
-		defer k.erasures.mu.Unlock()
-		delete(k.erasures.onFloor, was.Upload)
-	}
-	return err
-}

@@ -281,7 +281,7 @@ func TestKeptCopiesMakeWayForAFloorCopyAndAreMadeAgainElsewhere(t *testing.T) {
 		records := publishMany(t, n, 30, 20_000)
 		time.Sleep(soon)
 		b := n.Box(trustedHolders[0])
-		b.TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
+		b.TrustedHolder.MakeWay(t.Context(), object.Record{Size: roomy}, sourceHasIt)
 		stage, err := b.Floor.Stage(roomy - b.Floor.Usage().Floor)
 		if err != nil || len(b.Disk.Files("kept/")) > 0 {
 			t.Fatalf("the floor got its room with %v, and %d kept copies are left", err, len(b.Disk.Files("kept/")))

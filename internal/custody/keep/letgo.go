@@ -92,11 +92,11 @@ func (k *TrustedHolder) evict(ctx context.Context, rec object.Record, others []r
 }
 
 // MakeWay implements repair.Keepers.
-func (k *TrustedHolder) MakeWay(ctx context.Context, bytes int64, rehearse func() error) bool {
+func (k *TrustedHolder) MakeWay(ctx context.Context, rec object.Record, rehearse func() error) bool {
 	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
-	return k.clearTrashFor(bytes, rehearse) || k.evictFor(ctx, bytes)
+	return k.clearTrashFor(rec, rehearse) || k.evictFor(ctx, k.shelf.budget.Footprint(rec.Size))
 }
 
 // evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has

@@ -49,7 +49,7 @@ func shelfWithACopy(t *testing.T) (*Shelf, *store.Floor, *lateDisk, object.Recor
 func TestASoundCopyThatIsReadWhileTheShelfMovesItIsNotCalledCorrupt(t *testing.T) {
 	for name, change := range map[string]func(*Shelf, *store.Floor, object.Record){
 		"removed": func(s *Shelf, _ *store.Floor, rec object.Record) { s.remove(rec.Upload) },
-		"trashed": func(s *Shelf, _ *store.Floor, rec object.Record) { s.moveCopyToTrash(rec.Upload, noteOf(rec), 1) },
+		"trashed": func(s *Shelf, _ *store.Floor, rec object.Record) { s.moveCopyToTrash(rec.Upload, nil, 1) },
 		"labelled": func(s *Shelf, _ *store.Floor, rec object.Record) {
 			s.label(rec.Upload, ledger.Place{Position: 7, HistoryID: 1})
 		},

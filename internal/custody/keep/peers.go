@@ -9,6 +9,7 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/trash"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
@@ -252,8 +253,8 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 		return surveyReply{}, object.Refuse(object.NotNow, "this box's disk has stopped answering")
 	}
 	if question.CountLastTrash {
-		last := k.countLastTrash(ctx)
-		return surveyReply{LastTrash: last}, ctx.Err()
+		last, err := k.countLastTrash(ctx)
+		return surveyReply{LastTrash: last}, err
 	}
 	isReserved := question.Reserve != reservation{} && k.reserve(question.Reserve)
 	uploads := question.Uploads
@@ -263,23 +264,28 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 	// A floor copy that has stepped back is no witness. That is asked first, since it ends when the
 	// copy has gone.
 	isLeaving := question.Verify.Version != 0 && k.cfg.IsLettingGo(question.Verify.Version)
-	var floor, kept, trash, unsound, clearedSet big.Int
+	var floor, kept, sound, unsound, cleared big.Int
 	for i, upload := range uploads {
 		c, found := k.shelf.look(upload)
 		if !isLeaving && k.cfg.Floor.Has(object.Record{Upload: upload}) {
 			floor.SetBit(&floor, i, 1)
-		} else if found && !c.bad && !c.steppedBack {
+			continue
+		}
+		if found && !c.bad && !c.steppedBack {
 			kept.SetBit(&kept, i, 1)
-		} else if k.shelf.conditionOf(upload) == sound {
-			trash.SetBit(&trash, i, 1)
-		} else if k.shelf.hasTrash(upload) {
+			continue
+		}
+		switch k.shownTrash(upload) {
+		case trash.Sound:
+			sound.SetBit(&sound, i, 1)
+		case trash.Cleared:
+			cleared.SetBit(&cleared, i, 1)
+			fallthrough
+		case trash.Unexplained, trash.Damaged:
 			unsound.SetBit(&unsound, i, 1)
-			if k.shelf.conditionOf(upload) == cleared {
-				clearedSet.SetBit(&clearedSet, i, 1)
-			}
 		}
 	}
-	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: trash.Bytes(), Unsound: unsound.Bytes(), Cleared: clearedSet.Bytes(), Room: k.room()}
+	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: sound.Bytes(), Unsound: unsound.Bytes(), Cleared: cleared.Bytes(), Room: k.room()}
 	reply.IsReserved = isReserved
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
@@ -339,7 +345,7 @@ func (k *TrustedHolder) surveyAmong(ctx context.Context, trustedHolders []roster
 	for i, m := range trustedHolders {
 		floor := new(big.Int).SetBytes(replies[i].Floor)
 		kept := new(big.Int).SetBytes(replies[i].Kept)
-		trash := new(big.Int).SetBytes(replies[i].Trash)
+		sound := new(big.Int).SetBytes(replies[i].Trash)
 		unsound := new(big.Int).SetBytes(replies[i].Unsound)
 		cleared := new(big.Int).SetBytes(replies[i].Cleared)
 		for place := range found {
@@ -350,7 +356,7 @@ func (k *TrustedHolder) surveyAmong(ctx context.Context, trustedHolders []roster
 				found[place].floor = append(found[place].floor, m)
 			} else if kept.Bit(place) == 1 {
 				found[place].kept = append(found[place].kept, m)
-			} else if trash.Bit(place) == 1 {
+			} else if sound.Bit(place) == 1 {
 				found[place].trash = append(found[place].trash, m)
 			} else if unsound.Bit(place) == 1 {
 				found[place].unsound = append(found[place].unsound, m)

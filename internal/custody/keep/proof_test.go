@@ -23,7 +23,7 @@ import (
 // crowd asks a box for all the room that its floor could have, as a repair does, and keeps what it
 // gets.
 func crowd(t *testing.T, b *custodytest.Box) {
-	b.TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
+	b.TrustedHolder.MakeWay(t.Context(), object.Record{Size: roomy}, sourceHasIt)
 	usage := b.Floor.Usage()
 	for _, bytes := range []int64{usage.Limit - usage.Floor - usage.Kept, usage.Kept} {
 		stage, err := b.Floor.Stage(bytes)

@@ -16,8 +16,10 @@ import (
 
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/trash"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/turn"
 )
 
 const (
@@ -36,6 +38,7 @@ const (
 type Shelf struct {
 	disk     store.Disk
 	budget   *store.Budget
+	trash    *trash.Bin
 	incoming atomic.Uint64 // numbers the files on their way in
 	hashes   *lru.Cache[object.UploadID, object.ChunkHashes]
 	hashing  singleflight.Group
@@ -50,20 +53,11 @@ type Shelf struct {
 	// path.
 	leftovers sync.Map
 	// changing is taken while a file is renamed or removed, and the index changed to match.
-	changing turn
+	changing turn.Turn
 
 	mu          sync.Mutex // never held across I/O
 	copies      map[object.UploadID]*keptCopy
 	generations uint32
-	// trash has the oldest first. A change takes the files' lock too, so either lock lets it be
-	// read.
-	trash []trashFile
-	// unsynced are the paths of their latest notes.
-	unsynced []string
-	// newlyTrashed are those that have yet to be looked for on other trusted holders.
-	newlyTrashed []trashFile
-	// findings has one for each trash file, by upload.
-	findings map[object.UploadID][]finding
 }
 
 // A keptCopy's fields are guarded by Shelf.mu.
@@ -101,8 +95,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 		rotted:   make(chan object.Version, queued),
 		sought:   make(chan object.Version, queued),
 		hashers:  make(chan struct{}, maxHashing),
-		changing: newTurn(),
-		findings: map[object.UploadID][]finding{},
+		changing: turn.New(),
 		copies:   map[object.UploadID]*keptCopy{},
 	}
 	s.hashes, _ = lru.New[object.UploadID, object.ChunkHashes](hashLists) // fails only for a size below one
@@ -125,7 +118,7 @@ func OpenShelf(disk store.Disk, budget *store.Budget) *Shelf {
 			s.edit(upload, func(c *keptCopy) { c.bad = true })
 		}
 	})
-	s.loadTrash()
+	s.trash = trash.Open(s.disk, budget)
 	return s
 }
 
@@ -251,19 +244,9 @@ func (s *Shelf) versions() (versions []object.Version) {
 }
 
 // room is how many more bytes could be kept. What a rule erased makes way for those.
-func (s *Shelf) room() int64 { return s.trashSize() + s.budget.KeptRoom() }
+func (s *Shelf) room() int64 { return s.budget.Trash() + s.budget.KeptRoom() }
 
-// A turn is a lock that is held across I/O. Unlike a mutex, it lets a simulation's time pass.
-type turn chan struct{}
-
-func newTurn() turn { return make(turn, 1) }
-
-func (t turn) take() (end func()) {
-	t <- struct{}{}
-	return func() { <-t }
-}
-
-func (s *Shelf) lockFiles() (unlock func()) { return s.changing.take() }
+func (s *Shelf) lockFiles() (unlock func()) { return s.changing.Take() }
 
 // beginMove says that a copy's file is about to be renamed or removed, so that a reader who then
 // misses it doesn't take that for rot.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -28,7 +29,7 @@ func TestASlowDiskStopsDeletingKeptCopiesSoonAfterTheOtherTrustedHoldersDie(t *t
 				n.Crash(trustedHolders[2])
 			}
 		})
-		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), roomy, sourceHasIt)
+		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), object.Record{Size: roomy}, sourceHasIt)
 		if removed.Load() == 0 || removed.Load() > 4 {
 			t.Errorf("it deleted %d copies", removed.Load())
 		}

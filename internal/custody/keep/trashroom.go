@@ -2,166 +2,194 @@ package keep
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/trash"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// arrivals counts the bytes of the recorded versions' copies that the trash rule has yet to hear
-// of.
-type arrivals struct {
-	bytes atomic.Int64
-	wake  chan struct{}
+const (
+	// restPerReadable follows an adding up, for each file in the catalogue. It is about twenty times
+	// what that takes.
+	restPerReadable = 10 * time.Microsecond
+	// The trash's folder is counted again after recountInterval, and restPerTrashName for each name
+	// in it, which is about fifty times what that takes.
+	recountInterval  = 2 * time.Second
+	restPerTrashName = 50 * time.Microsecond
+	// savedLimitError is the part by which the saved limit may differ, so that it is seldom written.
+	savedLimitError = 64
+)
+
+// A trashGrace has the last hour's room, which the trash goes by. TrustedHolder.trimming guards it.
+type trashGrace struct {
+	began time.Time
+	// limits follows the box's limit, and sizes the bytes that the trash has within its share.
+	limits, sizes custody.Highest
+	savedLimit    custody.Space
 }
 
-// NoteCopy implements repair.TrustedHolders.
-func (k *TrustedHolder) NoteCopy(rec object.Record) {
-	if k.shelf == nil || k.shelf.trashSize() == 0 {
-		return
+// trashRoom measures the disk as if all that is on it were readable, and so gives the least share
+// that the trash may have. It needs k.trimming.
+func (k *TrustedHolder) trashRoom() custody.TrashRoom {
+	k.membership() // which sets the room for demand copies
+	shares := k.shelf.budget.Shares()
+	room := custody.TrashRoom{Trash: k.shelf.trash.Size()}
+	room.Readable = custody.Space{Bytes: shares.Floor + shares.Kept - shares.Trash, Inodes: int64(k.cfg.Floor.Count() + k.shelf.Count())}
+	present := custody.Space{Bytes: shares.Limit, Inodes: shares.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
+	g := &k.trashGrace
+	var atStart custody.Space
+	if g.began.IsZero() {
+		g.began = time.Now()
+		g.savedLimit = k.shelf.trash.SavedLimit()
+		present = present.AtLeast(k.limitBeforeStart(room))
+		atStart = room.Trash
 	}
-	k.arrivals.bytes.Add(k.shelf.budget.Footprint(rec.Size))
-	select {
-	case k.arrivals.wake <- struct{}{}:
-	default:
+	room.Limit = g.limits.Note(time.Since(g.began), present)
+	room.RecentBytes = g.sizes.Note(time.Since(g.began), atStart).Bytes
+	room.DemandRoom = k.shelf.budget.DemandRoom(room.Limit.Bytes)
+	return room
+}
+
+// limitBeforeStart is the saved limit. If there is none, as after an upgrade, it is the least that has
+// room for what is on the disk.
+func (k *TrustedHolder) limitBeforeStart(room custody.TrashRoom) custody.Space {
+	if k.trashGrace.savedLimit != (custody.Space{}) || room.Trash.Bytes == 0 {
+		return k.trashGrace.savedLimit
+	}
+	return custody.Space{Bytes: room.Readable.Bytes + k.membership().demandRoom + room.Trash.Bytes}
+}
+
+func (k *TrustedHolder) saveTrashLimit(room custody.TrashRoom) {
+	saved := k.trashGrace.savedLimit
+	margin := custody.Space{Bytes: saved.Bytes / savedLimitError, Inodes: saved.Inodes / savedLimitError}
+	isClose := saved.Plus(margin).Covers(room.Limit) && room.Limit.Covers(saved.Less(margin))
+	isNeeded := room.Trash.Inodes > 0 || saved != custody.Space{}
+	if isNeeded && !isClose && k.shelf.trash.SaveLimit(room.Limit) == nil {
+		k.trashGrace.savedLimit = room.Limit
 	}
 }
 
-// followArrivals has the trash give back at once the room that new copies borrowed from demand.
-func (k *TrustedHolder) followArrivals(ctx context.Context) {
+// addUpReadable gives what this box's copies of readable versions take, and how many files it has
+// looked at. It is never too high.
+func (k *TrustedHolder) addUpReadable() (sum custody.Space, looks int) {
+	for f := range k.cfg.Ledger.ReadableFiles() {
+		looks++
+		bytes := k.shelf.budget.Footprint(f.Size)
+		_, isKeptHere := k.shelf.look(f.Upload)
+		if isKeptHere || k.cfg.Floor.Charge(f.Upload) >= max(1, bytes) {
+			sum = sum.Plus(custody.Space{Bytes: bytes, Inodes: 1})
+		}
+	}
+	return sum, looks
+}
+
+// trimTrash keeps the trash to its share and its lifetime.
+func (k *TrustedHolder) trimTrash(ctx context.Context) {
 	for {
 		select {
-		case <-k.arrivals.wake:
-			k.trimTrash(0)
+		case <-k.trimWake:
+			sleep.For(ctx, k.trimOnce())
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// trashRoom measures the disk for the trash rule. The files must be locked, because one that is
-// moving to the trash is charged twice.
-func (k *TrustedHolder) trashRoom() custody.TrashRoom {
-	// An upload may be sealed or discarded at any moment, so those are counted before and after.
-	before, _ := k.cfg.Unrecorded()
-	shares := k.shelf.budget.Shares()
-	after, isKnown := k.cfg.Unrecorded()
-	unsettled := shares.Pending + max(before, after)
-	return custody.TrashRoom{
-		Limit:      shares.Limit,
-		DemandRoom: shares.DemandRoom,
-		Live:       max(0, shares.Floor+shares.Kept-shares.Trash-unsettled),
-		Unsettled:  unsettled,
-		Trash:      shares.Trash,
-		IsUnsure:   !isKnown || !k.shelf.budget.IsExact(),
+func (k *TrustedHolder) wakeTrimming() {
+	select {
+	case k.trimWake <- struct{}{}:
+	default:
 	}
 }
 
-func (k *TrustedHolder) measureTrashRoom() custody.TrashRoom {
-	defer k.shelf.lockFiles()()
-	return k.trashRoom()
-}
-
-// trimTrash deletes the files that the trash rule gives up, and reports whether there were any.
-// wanted is as in custody.TrashDemands.
-func (k *TrustedHolder) trimTrash(wanted int64) (hasFreed bool) {
-	defer k.trimming.take()()
-	for _, h := range k.judgeTrash(wanted) {
-		hasFreed = k.shelf.dropTrash(h) || hasFreed
+// trimSoon follows a new copy or record. It spares publishes a tick's wait for the trash's room.
+func (k *TrustedHolder) trimSoon() {
+	if k.shelf.trash.Count() > 0 && k.shelf.budget.KeptRoom() < 0 {
+		k.wakeTrimming()
 	}
-	return hasFreed
 }
 
-func (k *TrustedHolder) judgeTrash(wanted int64) (doomed []trashFile) {
-	defer k.shelf.lockFiles()()
-	trash := k.shelf.trash // which changes only while the files are locked
+func (k *TrustedHolder) trimOnce() (rest time.Duration) {
+	defer k.trimming.Take()()
+	k.collectLocked() // so that no version is judged by some of its parts
+	if k.shelf.trash.Refresh() != nil {
+		return tick
+	}
+	room := k.trashRoom()
+	k.saveTrashLimit(room)
+	looks := 0
+	if !room.Share().Covers(room.Trash) {
+		room.Readable, looks = k.addUpReadable()
+	}
+	k.applyTrashRule(room, 0)
+	withinShare := custody.Space{Bytes: min(k.shelf.trash.Size().Bytes, room.Share().Bytes)}
+	k.trashGrace.sizes.Note(time.Since(k.trashGrace.began), withinShare)
+	return time.Duration(looks) * restPerReadable
+}
+
+// applyTrashRule deletes what the rule gives up, and reports whether there was any. It needs k.trimming.
+func (k *TrustedHolder) applyTrashRule(room custody.TrashRoom, wantedBytes int64) bool {
 	nowMs := k.ledgerMs()
-	files := func(yield func(custody.TrashFile) bool) {
-		for _, h := range trash {
-			age := time.Duration(nowMs-h.sinceMs) * time.Millisecond
-			if !yield(custody.TrashFile{Bytes: k.shelf.chargeOf(h), Age: age}) {
+	var listed []trash.Version
+	versions := func(yield func(custody.TrashVersion) bool) {
+		for v := range k.shelf.trash.Versions {
+			listed = append(listed, v)
+			age := time.Duration(nowMs-v.Files[0].SinceMs) * time.Millisecond
+			if !yield(custody.TrashVersion{Space: k.shelf.trash.SpaceWithNotes(v.Files...), Age: age, IsOutOfTurn: v.IsOutOfTurn}) {
 				return
 			}
 		}
 	}
-	demands := custody.TrashDemands{Arrived: k.arrivals.bytes.Swap(0), Wanted: wanted}
-	for _, place := range k.trashRule.Verdict(time.Now(), k.trashRoom(), demands, files) {
-		doomed = append(doomed, trash[place])
+	var doomed []trash.File
+	for _, place := range custody.TrashVerdict(room, wantedBytes, versions) {
+		doomed = append(doomed, listed[place].Files...)
 	}
-	return doomed
+	return len(doomed) > 0 && k.shelf.trash.Drop(doomed...) == nil
 }
 
-// clearTrashFor makes way for a version's copy that doesn't fit beside the trash, and reports
-// whether it has. The bytes can't be stored first, so rehearse must fetch and check them all,
-// without storing them, before any file goes.
-func (k *TrustedHolder) clearTrashFor(bytes int64, rehearse func() error) bool {
-	usage := k.shelf.budget.Usage()
-	if usage.Floor+usage.Kept+bytes <= usage.Limit {
+// clearTrashFor makes way for a readable version's copy that doesn't fit beside the trash, and
+// reports whether it has. The bytes can't be stored first, so rehearse must fetch and check them
+// all, without storing them, before any file goes.
+func (k *TrustedHolder) clearTrashFor(rec object.Record, rehearse func() error) bool {
+	if k.trashInTheWayOf(rec) == 0 || rehearse() != nil {
 		return false
 	}
-	return k.measureTrashRoom().Shortfall(bytes) > 0 && rehearse() == nil && k.trimTrash(bytes)
-}
-
-// dropTrash deletes a trash file and its note, and reports whether it has.
-func (s *Shelf) dropTrash(h trashFile) bool {
-	defer s.lockFiles()()
-	place := slices.Index(s.trash, h)
-	if place < 0 || !s.removeFile(h.path()) || !s.removeFile(h.path()+noteSuffix) {
+	defer k.trimming.Take()()
+	k.collectLocked()
+	wanted := k.trashInTheWayOf(rec)
+	if wanted == 0 || k.shelf.trash.Refresh() != nil {
 		return false
 	}
-	s.budget.AddKept(-s.chargeOf(h))
-	s.budget.MarkTrash(-s.chargeOf(h))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	copy(s.trash[1:], s.trash[:place]) // the oldest are few to move, and usually none
-	s.trash = s.trash[1:]
-	s.findings[h.upload] = slices.DeleteFunc(s.findings[h.upload], h.isSubjectOf)
-	if len(s.findings[h.upload]) == 0 {
-		delete(s.findings, h.upload)
-	}
-	return true
+	room := k.trashRoom()
+	room.Readable, _ = k.addUpReadable()
+	return k.applyTrashRule(room, wanted)
 }
 
-// dropTrashOf deletes those of an upload's trash files that are in a condition, or a worse one.
-// The caller has proof: a publisher's erasure, or a better file.
-func (s *Shelf) dropTrashOf(upload object.UploadID, upTo condition) {
-	for _, h := range s.trashFilesOf(upload, upTo) {
-		s.dropTrash(h)
+// trashInTheWayOf is the bytes that the trash must give up for a copy. It is zero if that would not
+// make it fit, if the box is over its limit without it, or if an upload is in the way too.
+func (k *TrustedHolder) trashInTheWayOf(rec object.Record) int64 {
+	shares := k.shelf.budget.Shares()
+	bytes := k.shelf.budget.Footprint(rec.Size)
+	lacking := shares.Floor + shares.Kept + bytes - shares.Limit
+	if lacking <= 0 || lacking > min(bytes, shares.Trash) || rec.Staged && !k.cfg.Ledger.IsReadable(rec.Version) {
+		return 0
 	}
+	readable, _ := k.addUpReadable()
+	if readable.Bytes+shares.Trash < shares.Floor+shares.Kept {
+		return 0
+	}
+	return lacking
 }
 
-// followRemovals gives back the room of the trash files that an operator has taken away. Listing
-// them is costly, so it looks only for a while after an upload was refused for want of that room.
-func (k *TrustedHolder) followRemovals(ctx context.Context) {
-	const (
-		lookEvery = 2 * time.Second
-		lookFor   = time.Hour
-	)
-	for sleep.Tick(ctx, lookEvery) {
-		began := time.Now()
-		if began.Sub(k.shelf.budget.RefusedForTrashAt()) < lookFor {
-			k.shelf.forgetMissingTrash()
-			sleep.For(ctx, restFactor*time.Since(began))
-		}
-	}
-}
-
-func (s *Shelf) forgetMissingTrash() {
-	known := s.listTrash()
-	names, err := s.disk.List(trashDir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	slices.Sort(names)
-	for _, h := range known {
-		_, isListed := slices.BinarySearch(names, h.name())
-		if !isListed {
-			s.dropTrash(h)
+// tendTrash follows what an operator or a failing disk does to the trash's folder.
+func (k *TrustedHolder) tendTrash(ctx context.Context) {
+	bin := k.shelf.trash
+	for more := true; more; more = sleep.Tick(ctx, recountInterval) {
+		_ = bin.MendIndex(ctx) // the next turn tries again
+		if bin.Count() != 0 && bin.Recount() == nil {
+			sleep.For(ctx, time.Duration(bin.Size().Inodes)*restPerTrashName)
 		}
 	}
 }

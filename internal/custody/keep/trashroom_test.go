@@ -139,7 +139,7 @@ func TestACopyThatArrivesDuringAnOpenUploadDeletesNothingThatARuleErased(t *test
 		publish(t, n, copyBytes)
 		time.Sleep(soon)
 		expectAllHeld("after a publish")
-		box.TrustedHolder.MakeWay(t.Context(), 3*copyBytes, sourceHasIt)
+		box.TrustedHolder.MakeWay(t.Context(), object.Record{Size: 3 * copyBytes}, sourceHasIt)
 		expectAllHeld("after a repair has asked for room")
 		time.Sleep(custody.ShortageGrace + soon)
 		expectAllHeld("once the upload has outlasted the grace")
@@ -226,9 +226,9 @@ func TestWhatARuleErasesUnderAMistypedLimitGoesToTheTrash(t *testing.T) {
 func TestTheTrashMakesWayForARepairOnlyOnceItsSourceHasSentEveryByte(t *testing.T) {
 	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
 		box := n.Box(trustedHolders[0])
-		box.TrustedHolder.MakeWay(t.Context(), needsHeldRoom, func() error { return io.ErrUnexpectedEOF })
+		box.TrustedHolder.MakeWay(t.Context(), object.Record{Size: needsHeldRoom}, func() error { return io.ErrUnexpectedEOF })
 		expectHeld(t, n, erased)
-		box.TrustedHolder.MakeWay(t.Context(), needsHeldRoom, sourceHasIt)
+		box.TrustedHolder.MakeWay(t.Context(), object.Record{Size: needsHeldRoom}, sourceHasIt)
 		stage, err := box.Floor.Stage(needsHeldRoom)
 		if err != nil {
 			t.Fatal(err)

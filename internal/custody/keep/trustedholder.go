@@ -9,6 +9,7 @@ package keep
 import (
 	"context"
 	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -25,6 +26,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
+	"harborline.example/tidewater/internal/sys/turn"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
@@ -41,6 +43,10 @@ type Ledger interface {
 	Outcomes([]ledger.Provenance) []ledger.Fate
 	EndingOf(upload object.UploadID, above object.Version) ledger.Ending
 	LastErasureByRule() object.Version
+	ReadableFiles() iter.Seq[object.FloorFile]
+	IsReadable(object.Version) bool
+	IsOutOfRoom() bool
+	Headroom() int64
 	WriteOff(context.Context, []object.UploadID) error
 	MayHaveGivenUp(object.UploadID) bool
 	Lookup(object.Version) (object.Record, bool)
@@ -69,9 +75,7 @@ type Config struct {
 	Rebuild func(context.Context, object.Record) error
 	// IsLettingGo reports whether this box's floor copy has stepped back.
 	IsLettingGo func(object.Version) bool
-	// Unrecorded gives the bytes of the floor files that have no record, if that is known.
-	Unrecorded func() (bytes int64, isKnown bool)
-	Log        *slog.Logger
+	Log         *slog.Logger
 }
 
 // A TrustedHolder is one box's part in keeping. It implements repair.Keepers.
@@ -100,13 +104,13 @@ type TrustedHolder struct {
 	audits   audits
 	catches  catches
 	erasures erasures
-	arrivals arrivals
 
 	reservations reservations
 
-	// trimming guards trashRule, and is held until its verdict has been carried out.
-	trimming  turn
-	trashRule custody.TrashRule
+	// trimming is held while files move to the trash, and while its rule is applied.
+	trimming   turn.Turn
+	trimWake   chan struct{}
+	trashGrace trashGrace
 }
 
 // New makes a Trusted holder. Call it before the network and the ledger run, and before repair.New,
@@ -121,15 +125,14 @@ func New(cfg Config) *TrustedHolder {
 		return k
 	}
 	k.peers.of = map[roster.Box]peerState{}
-	k.arrivals.wake = make(chan struct{}, 1)
-	k.trimming = newTurn()
-	k.trashRule = custody.NewTrashRule(time.Now())
+	k.trimWake = make(chan struct{}, 1)
+	k.trimming = turn.New()
 	k.reproving = make(chan struct{}, 1)
 	k.reservations.stages = map[object.UploadID]reservedStage{}
 	k.work.init()
 	k.audits.init()
-	k.erasures.onFloor = map[object.UploadID]object.Record{}
-	k.erasures.recent, _ = lru.New[object.UploadID, []byte](recentErasures) // fails only for a size below one
+	k.erasures.due = map[object.UploadID]*erasure{}
+	k.erasures.recent, _ = lru.New[object.UploadID, *erasure](recentErasures) // fails only for a size below one
 	k.needsSweep.Store(true)
 	wire.Handle(cfg.Net, peer.KindKeptSurvey, fromTrusted(k.answerSurvey))
 	wire.Handle(cfg.Net, peer.KindKeep, fromTrusted(k.obey))
@@ -158,7 +161,7 @@ func (k *TrustedHolder) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	for _, part := range []func(context.Context){
 		k.watchPeers, k.sweepWhenNeeded, k.followCopysets, k.workOn, k.auditFloors, k.scrub, k.tidy, k.yieldToDemand,
-		k.spreadTrashToTwoSites, k.scrubTrash, k.followArrivals, k.followRemovals, k.followCatches, k.rebuildWithNoLeader,
+		k.spreadTrashToTwoSites, k.scrubTrash, k.trimTrash, k.tendTrash, k.yieldToLedger, k.followCatches, k.rebuildWithNoLeader,
 		k.reportFailures,
 	} {
 		parts.Go(func() { part(ctx) })
@@ -213,7 +216,7 @@ func (k *TrustedHolder) isNeeded() bool { return k.shelf != nil && k.membership(
 // isActive reports whether there may be work. With no leader in reach this box is probably cut off,
 // and would find everything short.
 func (k *TrustedHolder) isActive() bool {
-	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.trashSize() > 0) && k.cfg.Ledger.HasLeader()
+	return (k.isNeeded() || k.shelf.Count() > 0 || k.shelf.trash.Count() > 0) && k.cfg.Ledger.HasLeader()
 }
 
 // awaitActive waits for the next tick at which the trusted holder is active, and reports whether
@@ -247,6 +250,7 @@ func (k *TrustedHolder) observe(c ledger.Change) {
 		k.noteRenaming(c.Renamed)
 	default:
 		k.notePublish(c.Record)
+		k.trimSoon()
 	}
 }
 
@@ -303,14 +307,10 @@ func (k *TrustedHolder) Status() Status {
 	if k.shelf == nil {
 		return Status{}
 	}
-	s := Status{Rebuilt: k.rebuilt.Load(), TrashBytes: k.shelf.trashSize()}
+	s := Status{Rebuilt: k.rebuilt.Load(), Copies: k.shelf.Count(), Trash: k.shelf.trash.Count(), TrashBytes: k.shelf.budget.Trash()}
 	s.Distrusted = slices.Sorted(maps.Keys(k.catches.all()))
 	s.RoomBytes = max(0, k.room())
 	s.CapacityBytes = k.self.DiskBytes - k.membership().demandRoom
 	s.Unkept, s.Bare = k.work.count()
-	k.shelf.mu.Lock()
-	defer k.shelf.mu.Unlock()
-	s.Copies = len(k.shelf.copies)
-	s.Trash = len(k.shelf.trash)
 	return s
 }

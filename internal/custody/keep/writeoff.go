@@ -22,16 +22,13 @@ const (
 
 // judgeUnseen says what becomes of a file whose end this box did not see. Its version, if it had
 // one, was above a position.
-func (k *TrustedHolder) judgeUnseen(was object.Record, above object.Version) erasure {
+func (k *TrustedHolder) judgeUnseen(was object.Record, above object.Version) *erasure {
 	ending := k.cfg.Ledger.EndingOf(was.Upload, above)
-	was.PublishedUnixMs = 0 // see isByRule
-	judged := erasure{upload: was.Upload, note: noteOf(was)}
-	judged.isInTrash = ending != ledger.WrittenOff && k.isWorthTrashing(was)
 	// If no rule has erased anything since, it is a failed upload, which is not worth a second site's room.
-	if ending == ledger.EndedByNoPublisher && k.cfg.Ledger.LastErasureByRule() > above {
-		judged.note = asCleared(judged.note)
+	if ending == ledger.EndedByNoPublisher && k.cfg.Ledger.LastErasureByRule() <= above {
+		ending = ledger.EndedUnknown
 	}
-	return judged
+	return k.judge(was, was, ending)
 }
 
 // positionBelow is one that an upload's version is above, given that version or its ticket's start.

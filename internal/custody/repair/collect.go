@@ -146,20 +146,4 @@ func (rp *Repairer) unboundFiles() (labels []store.Label) {
 	return labels
 }
 
-// Unrecorded gives the bytes of the floor files that have no record, once stock has been taken.
-func (rp *Repairer) Unrecorded() (bytes int64, isKnown bool) {
-	isKnown = rp.HasTakenStock()
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	for upload := range rp.unbound {
-		if rp.orphans[upload] == nil {
-			bytes += rp.cfg.Floor.Charge(upload)
-		}
-	}
-	for upload := range rp.orphans {
-		bytes += rp.cfg.Floor.Charge(upload)
-	}
-	return bytes, isKnown
-}
-
 func byUpload(a, b store.Label) int { return bytes.Compare(a.Upload[:], b.Upload[:]) }

@@ -204,5 +204,5 @@ func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record,
 	}
 	usage := rp.cfg.Floor.Usage()
 	bytes := rp.cfg.Floor.Footprint(rec.Size)
-	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, bytes, rehearse)
+	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, rec, rehearse)
 }

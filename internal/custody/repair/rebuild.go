@@ -24,13 +24,11 @@ type TrustedHolders interface {
 	KeptState(object.Record) custody.CopyState
 	UnverifiedChunk(rec object.Record, index int) ([]byte, error)
 	Promote(rec object.Record, as store.Label, intent []byte) error
-	// MakeWay tries to free so many bytes of kept copies, and reports whether it has freed any.
+	// MakeWay tries to free the room for a copy from that of kept ones, and reports whether it has freed any.
 	// Trash goes only once rehearse has fetched and checked all of the copy that needs its room.
-	MakeWay(ctx context.Context, bytes int64, rehearse func() error) bool
+	MakeWay(ctx context.Context, rec object.Record, rehearse func() error) bool
 	// LastTrash counts the files that a rule erased, and that would be lost with a box.
 	LastTrash(context.Context, roster.Box) (int, error)
-	// NoteCopy is told of each new floor file, once it has a record. It does not block.
-	NoteCopy(object.Record)
 	// ReportLost is given versions of which no floor copy can be found. It does not block.
 	ReportLost([]object.Record)
 	// Distrusts reports whether a box has claimed a copy that it could not show, and Shuns whether it has lately.

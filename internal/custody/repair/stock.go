@@ -52,14 +52,10 @@ func (rp *Repairer) observeRecord(rec object.Record, hasNewNames bool) {
 	}
 	isAsNamed := isNamed && !hasNewNames && rp.cfg.Floor.Has(rec)
 	rp.mu.Lock()
-	isNewFile := rp.unbound[rec.Upload] != 0
 	delete(rp.unbound, rec.Upload)
 	h := rp.holdings[rec.Copyset]
 	isAtRest := isAsNamed && h != nil && rp.isHolderOf(h.set)
 	rp.mu.Unlock()
-	if isNewFile {
-		rp.cfg.TrustedHolders.NoteCopy(rec)
-	}
 	if !isAtRest && (hasPart || h != nil) {
 		rp.searchSoon(rec.Copyset)
 	}

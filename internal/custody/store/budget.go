@@ -35,11 +35,12 @@ type Budget struct {
 	reclaim  func(needBytes int64)
 	// demandRoom is what no kept copy may take for good.
 	demandRoom int64
-	// trash is the part of the kept bytes that a rule has released.
+	// trash is the part of the kept bytes that a rule has erased.
 	trash int64
 	// pending is the part of the floor's and the kept bytes that is still on its way in.
-	pending           int64
-	refusedForTrashAt time.Time
+	pending int64
+	// freeInodes is how many more files the file system would take.
+	freeInodes int64
 	// shortSince is when the file system came to be too short even with no demand copy, or zero.
 	shortSince time.Time
 }
@@ -58,6 +59,7 @@ func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
 		blockBytes: blockBytes,
 		usage:      Usage{Limit: limitBytes},
 		reclaim:    func(int64) {},
+		freeInodes: AnyInodes,
 	}
 }
 
@@ -124,7 +126,6 @@ func (b *Budget) ReserveFloor(n int64) error {
 		return object.Refuse(object.NoRoom, "%d bytes don't fit beside the floor copies and the kept ones", n)
 	}
 	if lacking > 0 {
-		b.refusedForTrashAt = time.Now()
 		return ErrTrashInTheWay
 	}
 	// Claim first, so that no new demand copy can take the room as it is freed.

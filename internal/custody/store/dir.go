@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -139,6 +140,29 @@ func (d *Dir) List(dir string) ([]string, error) {
 	return f.Readdirnames(-1)
 }
 
+// Walk implements Disk.
+func (d *Dir) Walk(dir string, visit func(name string) bool) error {
+	const namesAtOnce = 1024
+	f, err := d.open(dir, unix.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for err == nil {
+		var names []string
+		names, err = f.Readdirnames(namesAtOnce)
+		for _, name := range names {
+			if !visit(name) {
+				return nil
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
 // SyncDir implements Disk.
 func (d *Dir) SyncDir(dir string) error {
 	f, err := d.open(dir, unix.O_RDONLY)
@@ -221,4 +245,14 @@ func (d *Dir) Available() (int64, error) {
 		return 0, nil
 	}
 	return int64(s.Bavail) * unitBytes(&s), nil
+}
+
+// FreeInodes is how many more files the file system would take, or AnyInodes if it has no such limit.
+func (d *Dir) FreeInodes() (int64, error) {
+	var s unix.Statfs_t
+	err := d.inPlace("statfs", ".", func(dir int) error { return unix.Fstatfs(dir, &s) })
+	if s.Files == 0 {
+		return AnyInodes, err
+	}
+	return int64(min(s.Ffree, AnyInodes)), err
 }

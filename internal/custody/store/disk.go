@@ -12,6 +12,9 @@ type Disk interface {
 	// MakeDir makes a folder, durably, unless it exists. Something damaged in its place is set aside.
 	MakeDir(dir string) error
 	List(dir string) ([]string, error)
+	// Walk is List for a folder that may be too large for memory. It stops when visit returns false,
+	// and may miss names that come or go meanwhile.
+	Walk(dir string, visit func(name string) bool) error
 	SyncDir(dir string) error
 	// Create makes an empty file, for reading and writing.
 	Create(path string) (File, error)

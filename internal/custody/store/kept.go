@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -25,12 +23,19 @@ func (b *Budget) KeptRoom() int64 {
 }
 
 func (b *Budget) keptRoomLocked() int64 {
-	return max(0, b.usage.Limit-b.usage.Floor-b.demandRoomLocked()) - b.usage.Kept
+	return max(0, b.usage.Limit-b.usage.Floor-b.demandRoomLocked(b.usage.Limit)) - b.usage.Kept
 }
 
-func (b *Budget) demandRoomLocked() int64 {
-	if b.usage.Limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
-		return int64(float64(b.demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
+// DemandRoom is the part of a limit that no kept copy may take for good.
+func (b *Budget) DemandRoom(limit int64) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.demandRoomLocked(limit)
+}
+
+func (b *Budget) demandRoomLocked(limit int64) int64 {
+	if limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
+		return int64(float64(b.demandRoom) * float64(limit) / float64(b.allowed))
 	}
 	return b.demandRoom
 }
@@ -55,35 +60,6 @@ func (b *Budget) AddKept(n int64) {
 	defer b.mu.Unlock()
 	b.freed.Add(max(0, -n))
 	b.usage.Kept += n
-}
-
-// TrashAdvice is the way out for an upload that needs the room of trash files.
-const TrashAdvice = "move files out of released/ in the data folder, or restart with a larger --disk-mb"
-
-// ErrTrashInTheWay refuses bytes that would fit but for trash files. An upload may yet fail, so
-// none is deleted for it.
-var ErrTrashInTheWay = object.Refuse(object.NoRoom, "the upload doesn't fit beside the files that this box holds since a rule erased them: %s", TrashAdvice)
-
-// RefusedForTrashAt is when ErrTrashInTheWay was last given.
-func (b *Budget) RefusedForTrashAt() time.Time {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.refusedForTrashAt
-}
-
-// MarkTrash says that n more of the kept bytes, or fewer if it is negative, are trash files:
-// versions that a rule has erased.
-func (b *Budget) MarkTrash(n int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.trash += n
-}
-
-// Trash is how many of the kept bytes those are.
-func (b *Budget) Trash() int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.trash
 }
 
 // Uncache has the next read of a file go to the medium, so that hashing it shows whether that has

@@ -28,19 +28,3 @@ func (b *Budget) ReleasePending(n int64) {
 	b.ReleaseFloor(n)
 	b.MarkPending(-n)
 }
-
-// Shares is a Budget's Usage in more detail, in bytes.
-type Shares struct {
-	Usage
-	// Trash is part of Kept, and Pending part of Floor and Kept.
-	Trash, Pending int64
-	// DemandRoom is what no kept copy may take for good.
-	DemandRoom int64
-}
-
-// Shares reports those at one moment.
-func (b *Budget) Shares() Shares {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return Shares{Usage: b.usage, Trash: b.trash, Pending: b.pending, DemandRoom: b.demandRoomLocked()}
-}

@@ -218,6 +218,10 @@ type Change struct {
 	ByRule bool
 	// IsCauseUnknown is set with ByRule for an erasure that is told of ahead of its entry, and may have been a publisher's.
 	IsCauseUnknown bool
+	// Parts are the files that were erased with a large version. Each is also told of by itself,
+	// afterwards, with IsAmongParts.
+	Parts        []object.Record
+	IsAmongParts bool
 	// Renamed is a version whose holders have changed. Reassigned stands for all the versions of some copysets. Nothing else is set with either.
 	Renamed    object.Record
 	Reassigned []object.CopysetID

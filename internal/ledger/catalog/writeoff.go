@@ -54,7 +54,38 @@ const (
 	WrittenOff
 	// EndedByNoPublisher was a rule's doing, or else a failure that nobody has reported.
 	EndedByNoPublisher
+	// EndedByRule is known only to a box that has applied the entry.
+	EndedByRule
 )
+
+// Ending is that of a Change that is Erased.
+func (c *Change) Ending() Ending {
+	switch {
+	case c.IsCauseUnknown:
+		return EndedUnknown
+	case c.ByRule:
+		return EndedByRule
+	}
+	return WrittenOff
+}
+
+// gatherParts gives each large version among an entry's erasures the parts that went with it.
+func gatherParts(changes []Change) {
+	wholes := map[object.Version]*Change{} // by their parts
+	for i := range changes {
+		c := &changes[i]
+		if !c.Erased {
+			continue
+		}
+		for _, part := range c.Record.Manifest.Parts() {
+			wholes[part.Version] = c
+		}
+		if whole := wholes[c.Record.Version]; whole != nil {
+			whole.Parts = append(whole.Parts, c.Record)
+			c.IsAmongParts = true
+		}
+	}
+}
 
 // EndingOf is for an upload that has no record, and never will. Its version, if it had one, was above a position.
 func (c *Catalog) EndingOf(upload object.UploadID, above object.Version) (ending Ending) {
@@ -74,6 +105,7 @@ func writeOffKey(upload object.UploadID) string { return writeOffPrefix + string
 // writeOffErased ends an entry, given its changes. What made way, which an origin can give again, is
 // left out: a full cache evicts at each fetch.
 func (s *step) writeOffErased(op Op, changes []Change) {
+	gatherParts(changes)
 	for i := range changes {
 		r := &changes[i].Record
 		if changes[i].ByRule && s.Format >= Format6 {

@@ -119,14 +119,14 @@ func (r *Replica) retryMissed() {
 func (r *Replica) ReserveRoom() { r.log.Reserve() }
 
 // AnnounceErasure tells the watchers of an erasure that the leader vouches for, ahead of its entry, and reports whether it has.
-// It may have been a rule's.
-func (r *Replica) AnnounceErasure(v object.Version) bool {
+// Unless the leader has written it off, it may have been a rule's.
+func (r *Replica) AnnounceErasure(v object.Version, isWrittenOff bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	rec, isKept := r.Catalog.Lookup(v)
 	if !isKept || !r.IsAgreed() {
 		return false
 	}
-	r.announce(catalog.Change{Record: rec, Erased: true, ByRule: true, IsCauseUnknown: true})
+	r.announce(catalog.Change{Record: rec, Erased: true, ByRule: !isWrittenOff, IsCauseUnknown: !isWrittenOff})
 	return true
 }

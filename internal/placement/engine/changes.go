@@ -16,6 +16,9 @@ func (e *Engine) tell(c change) {
 	select {
 	case e.changes <- &c:
 	default:
+		if c.erased {
+			e.MayHaveMissedErasures()
+		}
 	}
 }
 
@@ -43,8 +46,7 @@ func (e *Engine) apply(c change) {
 	now := e.now()
 	inherited := false
 	for piece := 0; c.erased && piece < c.rec.Pieces(); piece++ {
-		e.dissolveLocked(object.Piece{Version: c.rec.Version, Index: piece}, "its version was erased")
-		e.table.Forget(object.Piece{Version: c.rec.Version, Index: piece})
+		e.eraseLocked(object.Piece{Version: c.rec.Version, Index: piece})
 	}
 	for piece := 0; !c.erased && piece < c.rec.Pieces(); piece++ {
 		e.table.Reinstate(object.Piece{Version: c.rec.Version, Index: piece})

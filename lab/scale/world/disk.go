@@ -3,6 +3,7 @@ package world
 import (
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 	"unique"
@@ -47,6 +48,12 @@ func (d *disk) List(dir string) (names []string, _ error) {
 		}
 	}
 	return names, nil
+}
+
+func (d *disk) Walk(dir string, visit func(name string) bool) error {
+	names, err := d.List(dir)
+	_ = slices.ContainsFunc(names, func(name string) bool { return !visit(name) })
+	return err
 }
 
 func (d *disk) Create(path string) (store.File, error) {

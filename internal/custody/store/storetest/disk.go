@@ -171,7 +171,7 @@ func (d *Disk) loggedLocked(prefix string) ([]byte, bool) {
 }
 
 func isLog(name string) bool {
-	return path.Dir(name) == store.SidecarDir || path.Dir(name) == store.CopyLogDir
+	return slices.Contains([]string{store.SidecarDir, store.CopyLogDir, store.TrashIndexDir}, path.Dir(name))
 }
 
 // Used is the size of all the files that a budget is for, and so leaves out the logs.
@@ -324,6 +324,17 @@ func (m *mount) List(dir string) (names []string, err error) {
 		return nil
 	})
 	return names, err
+}
+
+func (m *mount) Walk(dir string, visit func(name string) bool) error {
+	names, err := m.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if !visit(name) {
+			break
+		}
+	}
+	return err
 }
 
 func (m *mount) SyncDir(dir string) error {

@@ -1,0 +1,96 @@
+package keep_test
+
+import (
+	"testing"
+	"time"
+
+	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/object"
+)
+
+func trashAt(n *custodytest.Network, place int) int {
+	return n.Box(trustedHolders[place]).TrustedHolder.Status().Trash
+}
+
+func TestARestartDoesNotLetAFullTrashGrow(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+		releaseByRule(t, n, 3, displacedDisk/20)
+		publish(t, n, displacedDisk/10) // and so the trash is over its share
+		time.Sleep(soon)
+		before := trashAt(n, 0)
+		n.Restart(trustedHolders[0])
+		time.Sleep(soon)
+		releaseByRule(t, n, 3, displacedDisk/20)
+		if after := trashAt(n, 0); after > before {
+			t.Errorf("it had %d files, and has %d", before, after)
+		}
+	})
+}
+
+func TestTheTrashMakesNoWayForTheRepairOfAnUnfinishedUploadsPart(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
+		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), object.Record{Size: needsHeldRoom, Staged: true}, sourceHasIt)
+		expectHeld(t, n, erased)
+	})
+}
+
+func TestTrashThatIsDeletedBoxByBoxStaysAway(t *testing.T) {
+	for name, restarts := range map[string]bool{"under a running box": false, "across a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			withTrashFiles(t, func(t *testing.T, n *custodytest.Network, _ []object.Record) {
+				for _, box := range trustedHolders {
+					n.Box(box).Disk.Delete("released/")
+					if restarts {
+						n.Restart(box)
+					}
+					time.Sleep(later)
+				}
+				if left := len(trash(n)) + trashAt(n, 0) + trashAt(n, 1) + trashAt(n, 2); left > 0 {
+					t.Errorf("%d files are left, or counted", left)
+				}
+			})
+		})
+	}
+}
+
+func TestABoxWhoseOperatorHasDeletedOneTrashFileStillTakesOthers(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		older := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		holders := n.Keeping(older)
+		spare := without(trustedHolders, holders...)[0]
+		n.Log.Erase(older, true)
+		for len(n.Box(spare).Disk.Files("released/")) == 0 {
+			releaseByRule(t, n, 1, 2000)
+		}
+		n.Box(spare).Disk.Delete("released/")
+		time.Sleep(later)
+		n.Crash(holders[1])
+		n.Box(holders[1]).Disk.Delete("released/")
+		time.Sleep(later)
+		expectHeldTwice(t, n, older)
+	})
+}
+
+func TestALedgerWithNoRoomGetsThatOfTrashOnlyIfAnotherBoxWithRoomHasIt(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
+		for _, box := range trustedHolders {
+			n.RunOutOfRoom(box, true)
+		}
+		time.Sleep(later)
+		expectHeld(t, n, erased)
+
+		n.RunOutOfRoom(trustedHolders[2], false)
+		time.Sleep(later)
+		if trashAt(n, 0) > 0 || trashAt(n, 1) > 0 || trashAt(n, 2) != len(erased) {
+			t.Errorf("the boxes have %d, %d and %d files", trashAt(n, 0), trashAt(n, 1), trashAt(n, 2))
+		}
+
+		n.RunOutOfRoom(trustedHolders[0], false)
+		n.RunOutOfRoom(trustedHolders[1], false)
+		time.Sleep(later)
+		for _, rec := range erased {
+			expectHeldTwice(t, n, rec)
+		}
+	})
+}

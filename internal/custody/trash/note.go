@@ -1,0 +1,140 @@
+package trash
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// NoteBytes is the most that a note has, and what it is charged.
+	NoteBytes = store.BlockBytes
+	// clearedLine ends the note of a file whose erasure its holder missed, if the ledger shows that much.
+	clearedLine = "erased: not by a publisher\n"
+	// maxNoteSyncs is how many notes are synced at once.
+	maxNoteSyncs = 32
+)
+
+// A Condition is how good a file is. A trusted holder that has a Sound one replaces the others.
+// A Cleared one counts as one of the two only while there is no Sound one, and the rest never do.
+// The index has these numbers.
+type Condition uint8
+
+// These are in order, from the worst.
+const (
+	Absent      Condition = iota
+	Damaged               // it can't be read, or lacks the root that its note gives
+	Unexplained           // no note says that a rule erased it
+	Cleared               // nor that, but its note says that no publisher did
+	Sound
+)
+
+// A Note tells an operator what a file was, in lines of "field: value". It may be empty.
+type Note []byte
+
+// NoteOf has whatever is known of a file, and is empty if its name is not. version is the record
+// that it was read by, which for a part is not its own. The date is there only if a rule is known
+// to have erased it.
+func NoteOf(file, version object.Record, isByRule bool) Note {
+	if file.Name == "" {
+		return nil
+	}
+	note := fmt.Appendf(nil, "name: %s\n", file.Name.Printable())
+	if version.Version != 0 {
+		note = fmt.Appendf(note, "version: %d\n", version.Version)
+	}
+	if version.IsLarge() {
+		note = fmt.Appendf(note, "length: %d\n", version.Size)
+	}
+	if isByRule {
+		note = fmt.Appendf(note, "published: %s\n", time.UnixMilli(version.PublishedUnixMs).UTC().Format(time.RFC3339))
+	}
+	if file.Root != (object.Hash{}) {
+		note = fmt.Appendf(note, "root: %x\n", file.Root[:])
+	}
+	return fmt.Appendf(note, "content-type: %s\n", version.ContentType)
+}
+
+// AsCleared adds that no publisher erased the file.
+func (n Note) AsCleared() Note { return Note(cmp.Or(string(n), "name: \n") + clearedLine) }
+
+// Condition is that of an undamaged file with this note.
+func (n Note) Condition() Condition {
+	switch {
+	case bytes.Contains(n, []byte("\npublished: ")):
+		return Sound
+	case bytes.HasSuffix(n, []byte("\n"+clearedLine)):
+		return Cleared
+	}
+	return Unexplained
+}
+
+// CompareRoot reports whether the note gives a root, as an earlier release's doesn't, and whether
+// that is this one.
+func (n Note) CompareRoot(root object.Hash) (isGiven, isSame bool) {
+	return bytes.Contains(n, []byte("\nroot: ")), bytes.Contains(n, fmt.Appendf(nil, "\nroot: %x\n", root[:]))
+}
+
+var partNote = regexp.MustCompile(`^name: (.*)\.part-\d{5,}-\d{11,}\n(version: \d+\nlength: )?`)
+
+// whole is the same for the parts of one version, and empty for any other file. If the notes don't
+// say which version that was, it is the same for all the parts of a name.
+func (n Note) whole() string {
+	found := partNote.FindSubmatch(n)
+	if found == nil {
+		return ""
+	}
+	return string(found[1]) + "\n" + string(found[2])
+}
+
+// Note is empty if a file has none that can be read.
+func (b *Bin) Note(f File) Note {
+	stamp, err := b.disk.Stat(f.notePath())
+	note := make(Note, min(stamp.Bytes, NoteBytes))
+	if err != nil || store.ReadFull(b.disk, f.notePath(), note, 0) != nil {
+		return nil
+	}
+	return note
+}
+
+// writeNote reports whether there is now such a file, even if the disk took none of its bytes.
+func (b *Bin) writeNote(f File, note Note) (isMade bool) {
+	out, err := b.disk.Create(f.notePath())
+	if err != nil {
+		return false
+	}
+	_, _ = out.WriteAt(note[:min(len(note), NoteBytes)], 0) // the scrub finds what it says
+	_ = out.Close()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unsynced = append(b.unsynced, f)
+	return true
+}
+
+// SyncNotes syncs the latest notes together, so that they share the file system's commits.
+func (b *Bin) SyncNotes() {
+	b.mu.Lock()
+	files := b.unsynced
+	b.unsynced = nil
+	b.mu.Unlock()
+	var syncs errgroup.Group
+	syncs.SetLimit(maxNoteSyncs)
+	for _, f := range files {
+		syncs.Go(func() error {
+			note, err := b.disk.Edit(f.notePath())
+			if err != nil {
+				return err
+			}
+			return errors.Join(note.Sync(), note.Close())
+		})
+	}
+	_ = syncs.Wait() // the bytes are worth keeping without them
+}
