@@ -29,17 +29,19 @@ Each place where the product removes, overwrites or sets aside a file. Paths are
 | `letGo` | A surplus kept copy. | It has stepped back, and keepers in two sites have since read theirs (`kept.pml`). |
 | `evict` | A kept copy, for room or a drain. | It has stepped back, three holders in two sites vouch, and another keeper has read its own. No keeper is needed if the version may go unkept. |
 | `collect` | A released version's copy. | The entry that released it, or the leader's word to a full box. After a rule's release or the leader's word, it is held. |
-| `collect`, by `dropTrashOf` | A trash file. | The entry has come, and shows that a publisher released it. |
+| `collect`, by `Bin.Drop` | A trash file. | The entry has come, and shows that a publisher released it. |
 | `settle`, `eraseLate`, `scrubTrash` | A copy with no record, or a trash file with no rule's note. | The ledger has [written it off](trash.md#what-a-holder-missed). |
 | `settle` | Nothing: any other copy with no record is held, or moves to the floor. | `ledger.Outcomes` says `Never`, and it is held, or `Orphaned`, and it goes to `lost+found`. One whose name has no history is held only if the ledger was never recovered and the upload is not disputed (`MayHaveGivenUp`). |
 | `eraseLate`, by `collect` | A copy that arrived after its record had gone. | The box saw a publisher release it, or it can be had again. Otherwise it is held. |
 | `Shelf.moveIn` | An earlier kept file, by a rename over it. | The new one has just been hashed. |
 | `Promote`, `label` | A name. | Renames. `Promote` hashes the file first. |
-| `fetchTrash`, by `dropTrashOf` | A trash file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
-| `trimTrash` | Trash files, for age or room. | [The trash rule](trash.md): 30 days of the ledger's time, or a shortage that recorded versions alone make. No file's size is only presumed. |
-| `forgetMissingTrash` | A note. | A listing shows that its file has been taken away. |
+| `fetchTrash` | A trash file that is damaged, or has no rule's note. | Another has just hashed to the root in its note, and is synced. |
+| `applyTrashRule` | Trash, a version at a time, for age or room. | [The trash rule](trash.md): 30 days of the ledger's time, or a shortage that readable versions alone make. |
+| `yieldToLedger` | Trash, while the ledger has no room. | Another trusted holder, whose ledger has room, shows a sound file of each part. |
+| `Bin.DropStrayNotes` | A note. | Its file is not there. |
+| `Bin.MendIndex` | The trash's index. | It is made from the folder. Only the record of what an operator deleted is lost. |
 | `trashFloorFile` | An erased floor file that was to go to the trash. | It is empty or missing, or has hashed wrong. |
-| `OpenShelf`, `loadTrash`, `stage.discard`, `removeLeftovers` | Incoming files, and notes with no file. | Nothing counted on them. |
+| `OpenShelf`, `stage.discard`, `removeLeftovers` | Incoming files. | Nothing counted on them. |
 
 ## The ledger (`ledger`)
 
@@ -97,7 +99,6 @@ No command removes a snapshot or a version's bytes from a store.
 - An ordinary holder's vouch is its word, and no more can be had: a thief can keep the bytes until it has passed any test, and then delete them.
   So no such word takes a version's last trusted copy, unless the version may go unkept.
 - Trash files go for a shortage of room that has lasted an hour, which may still be a mistake. Nothing can show that it is not, and to keep them would break `--disk-mb`.
-  Within that hour, a recorded copy that arrives still takes its own size from them.
 - Trash files go for a copy that fits no other way before it is stored. Its source has just sent all of it, but may fail the second time.
 
 An independent check matched this list against the code, and its corrections were then made. It did not check the present rows of `freeRoomOfBadCopy`, `removeTwins` and `fetchTrash`, or the proofs in `ledger.Outcomes` and `MayLetGo`.
