@@ -1,6 +1,8 @@
 package stack
 
 import (
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -33,4 +35,23 @@ func TestNoJobWaitsForAnotherAndNoGoroutineOutlivesThePool(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABurstOfShortJobsRunsOnAFewGoroutines(t *testing.T) {
+	const jobs = 1000
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var p Pool
+	defer p.Close()
+	var done sync.WaitGroup
+	before := runtime.NumGoroutine()
+	most := 0
+	for range jobs {
+		done.Add(1)
+		p.Go(done.Done)
+		most = max(most, runtime.NumGoroutine()-before)
+	}
+	done.Wait()
+	if most > maxIdle {
+		t.Errorf("%d jobs had %d goroutines", jobs, most)
+	}
 }
