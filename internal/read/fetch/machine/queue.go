@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// The starts of reads are asked for at once, until they are rationed, and a request can't be called off. So a burst can queue on a thin uplink for
+// A burst of starts is asked for at once, and a request can't be called off. So it can queue on a thin uplink for
 // many seconds, with every probe's and question's answer behind it. Whatever is then asked of a second box only lengthens the queue.
 // What tells that from a cut is that the link keeps bringing what was asked for, and brings none of it promptly.
 // One box's connections can take all of the link, so a box that sees this tells its site-mates.
@@ -17,8 +17,10 @@ const (
 	promptSlack = 100 * time.Millisecond
 	// longestQueue is the most that anything is left waiting in one. It is as long as any read waits.
 	longestQueue = 30 * time.Second
-	// lookGap is the least time between two looks at the messages that are arriving.
-	lookGap = slack / 2
+	// lookGap is the least time between two looks at the messages that are arriving. A look goes
+	// through every job, so the next waits restPerVersion more for each version.
+	lookGap        = slack / 2
+	restPerVersion = 10 * time.Microsecond
 	// reportGap is how old a queue must be for the site to be told of it, and how often that is repeated. A question is given four times as long.
 	reportGap = 250 * time.Millisecond
 	// A queue takes up to blindTime to show. Until then only maxBlind chunks, one read's start, are asked of a second box, to see if that is prompt.
@@ -154,7 +156,7 @@ func (m *Machine) oldestRequest() (oldest *attempt, ok bool) {
 
 // look asks, of each box in another site that owes bytes, whether some are coming.
 func (m *Machine) look(now time.Duration) {
-	if now-m.flow.lookedAt < lookGap {
+	if now-m.flow.lookedAt < lookGap+time.Duration(len(m.versions))*restPerVersion {
 		return
 	}
 	m.flow.lookedAt = now

@@ -133,3 +133,42 @@ func TestADownloadFromOneSlowSourceHoldsUpAReadFromAnotherOnlyBriefly(t *testing
 		}
 	}
 }
+
+// A request can't be called off, so whatever is asked of a thin link will cross it.
+func TestOnlyABurstsWorthOfStartsIsAskedForBeforeAnyHasComeAndTheRestCanBeCalledOff(t *testing.T) {
+	const reads = 1000
+	s := play(t, near)
+	for v := range object.Version(reads) {
+		s.read(1000+v, object.ChunkBytes)
+	}
+	asked := s.askedVersions()
+	if bytes := len(asked) * object.ChunkBytes; bytes > siteBurst+object.ChunkBytes || bytes < leastBurst {
+		t.Fatalf("it asked for %d KB at once", bytes>>10)
+	}
+	for v := range object.Version(reads) {
+		s.Leave(1000+v, 1000+v, 0)
+	}
+	s.now += near.RTT
+	for _, v := range asked {
+		s.answer(v)
+	}
+	if later := s.askedVersions(); len(later) > 0 {
+		t.Errorf("it asked for %d chunks whose readers had left", len(later))
+	}
+	s.idle()
+}
+
+func TestABurstOnAWideLinkIsAllAskedForInAFewRoundTrips(t *testing.T) {
+	s := play(t, near)
+	for v := range object.Version(1000) {
+		s.read(1000+v, object.ChunkBytes)
+	}
+	for range 6 {
+		asked := s.askedVersions()
+		s.now += near.RTT
+		for _, v := range asked {
+			s.answer(v)
+		}
+	}
+	s.idle()
+}

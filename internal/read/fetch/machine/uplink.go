@@ -125,7 +125,8 @@ type uplink struct {
 	flights  int
 	headroom headroom
 	// booked has this box's own requests.
-	booked timetable
+	booked  timetable
+	inQueue requestQueue
 	// isLimited says that speed is an operator's limit, so that an answer which comes early frees no time.
 	isLimited bool
 	// lastAnswered is the latest that any answer was due on an idle link.
@@ -157,6 +158,7 @@ type flight struct {
 	bytes     int
 	near, far crossing // of the uplink, and of the path
 	share     float64
+	queued    *queuedRequest
 	// alone is whether no more than a chunk was on its way before it, and first whether nothing was from that site.
 	alone, first bool
 	// isGuess is whether it was one, and hadBacklog whether more were then held back.
@@ -250,14 +252,15 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 	alone := u.owed <= object.ChunkBytes
 	first := p.owed == p.batched(now)
 	f := flight{
-		path:  p,
-		rtt:   s.RTT,
-		bytes: bytes,
-		near:  u.ask(bytes, now),
-		far:   p.ask(bytes, now),
-		share: float64(bytes) / window,
-		alone: alone,
-		first: first,
+		path:   p,
+		rtt:    s.RTT,
+		bytes:  bytes,
+		near:   u.ask(bytes, now),
+		far:    p.ask(bytes, now),
+		share:  float64(bytes) / window,
+		alone:  alone,
+		first:  first,
+		queued: u.inQueue.add(bytes, now, s.RTT),
 	}
 	p.free = max(p.free, now) + seconds(float64(bytes)/(pathGain*p.speed))
 	u.load += f.share
@@ -267,6 +270,7 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 }
 
 func (u *uplink) ended(f flight) {
+	u.inQueue.remove(f.queued)
 	u.owed -= f.bytes
 	f.path.owed -= f.bytes
 	if f.path.owed == 0 {
