@@ -14,6 +14,7 @@ func (c *Client) follow(req *http.Request, box *url.URL, name string) (*http.Res
 	stale := false
 	via := *c.cfg.HTTP
 	via.CheckRedirect = func(next *http.Request, earlier []*http.Request) error {
+		next.Header.Del("Referer") // net/http puts the last URL there, with any signed link
 		if own := c.cfg.HTTP.CheckRedirect; own != nil {
 			if err := own(next, earlier); err != nil {
 				return err

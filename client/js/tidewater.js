@@ -18,6 +18,8 @@ const KEPT_OTHERS = 3;
 const MANUAL = "tidewater-redirect=manual"; // has a box give a redirect as a 300, which fetch leaves to its caller
 const REROUTED = "Tidewater-Rerouted";
 const TAG_PARTS = /"(\d+)-([0-9a-f]{16})\b(?:.*-r(\d+))?/; // an ETag's number, what stands for a file's bytes, and its site's number
+/** How often a read looks for a timing that is late. */
+const TIMING_POLL_MS = 2;
 const MAX_LATER_S = 30; // for which one box can keep a read waiting
 const MAX_REDIRECTS = 20; // as in fetch
 
@@ -482,7 +484,11 @@ async function fetchWhole(url, request, patienceMs, signal) {
       chunks.push(value);
     }
     const bytes = new Uint8Array(await new Blob(chunks).arrayBuffer());
-    note(observer?.takeRecords() ?? []);
+    const isTimed = () => timings.some((timing) => timing.decodedBodySize === bytes.length || timing.encodedBodySize === 0);
+    for (note(observer?.takeRecords() ?? []); observer && needsTiming(response.headers, bytes.length) && !isTimed(); note(observer.takeRecords())) {
+      await sleep(TIMING_POLL_MS, attempt.signal);
+      attempt.signal.throwIfAborted();
+    }
     if (endsShort(response.headers, bytes.length, timings)) throw new Error("the transfer was broken off");
     return { response, bytes, sentTag };
   } finally {
@@ -490,6 +496,11 @@ async function fetchWhole(url, request, patienceMs, signal) {
     observer?.disconnect();
     signal?.removeEventListener("abort", abort);
   }
+}
+
+/** Only its timing tells whether a publisher's own encoding came whole, and that may follow the body. */
+function needsTiming(headers, gotBytes) {
+  return gotBytes > 0 && headers.has("Content-Encoding") && !headers.has("Tidewater-Decoded-Length") && headers.has("Content-Length");
 }
 
 /** Some browsers let a body end short without an error. An encoded one has been unpacked, so only its timing tells how much came. */

@@ -425,7 +425,10 @@ test("in a page, a publisher's own encoding that ends short with no error is rea
   const only = await box(t, padded, packed("wh"), packed("whole"), empty, packed(""), packed("small"));
   globalThis.location = new URL(only.url);
   t.after(() => delete globalThis.location);
-  t.mock.method(PerformanceObserver.prototype, "takeRecords", () => [{ name: `${only.url}/b/k`, encodedBodySize: 9, decodedBodySize: 2 }]);
+  const name = `${only.url}/b/k`;
+  const timings = [{ name, encodedBodySize: 9, decodedBodySize: 2 }, { name, encodedBodySize: gzipSync("whole").length, decodedBodySize: 5 }];
+  let looks = 0;
+  t.mock.method(PerformanceObserver.prototype, "takeRecords", () => (++looks % 4 === 0 ? timings : [])); // they come after the body
   assert.equal((await new Tidewater([only.url.replace("127.0.0.1", "127.1")], patient).get("b/k")).text(), "whole");
   assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "");
   assert.equal((await new Tidewater([only.url], patient).get("b/k")).text(), "small");

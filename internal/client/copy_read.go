@@ -84,14 +84,20 @@ func (c *Client) Download(ctx context.Context, name, path string, opts ReadOptio
 		}
 		_ = file.Chmod(replaced.Mode().Perm()) // some file systems have no permissions to keep
 	}
-	r := read{client: c, method: http.MethodGet, name: name, opts: opts, to: file, empty: func() error { return file.Truncate(0) }}
+	r := read{
+		client:  c,
+		method:  http.MethodGet,
+		name:    name,
+		opts:    opts,
+		to:      file,
+		empty:   func() error { return file.Truncate(0) },
+		sync:    file.Sync,
+		replace: func() error { return os.Rename(partial, path) },
+	}
 	if err := r.run(ctx); err != nil {
 		return Info{}, err
 	}
-	if err := file.Sync(); err != nil {
-		return Info{}, err
-	}
-	return r.info, os.Rename(partial, path)
+	return r.info, nil
 }
 
 // destination is the file that a path leads to, and what is there now, if anything. A link to nothing is an error.
@@ -124,6 +130,8 @@ type read struct {
 	opts         ReadOptions
 	to           io.Writer
 	empty        func() error // discards what was written to to
+	// sync and replace, if set, make that durable and put it in its place.
+	sync, replace func() error
 
 	info      Info  // of the version being read
 	doneBytes int64 // once above zero, only that version will do
@@ -239,11 +247,32 @@ func (r *read) ask(ctx context.Context, box *url.URL, alive func()) error {
 	if err := r.receive(resp.Body, alive); err != nil {
 		return err
 	}
-	// Tested last, so that the order in which callers get their answers never goes backwards.
+	return r.finish(name, sightingOf(resp))
+}
+
+// finish tests last of all whether the read has been overtaken, so that the order in which callers get their answers never goes backwards.
+func (r *read) finish(name string, s sighting) error {
+	if err := local(r.sync); err != nil {
+		return err
+	}
 	if r.opts.Version != 0 {
-		r.client.Remember(name, version)
-	} else if !r.client.note(name, sightingOf(resp)) {
-		return r.startAgain(errOvertaken)
+		r.client.Remember(name, s.version)
+		return local(r.replace)
+	}
+	err := r.client.deliver(name, s, func() error { return local(r.replace) })
+	if errors.Is(err, errOvertaken) {
+		return r.startAgain(err)
+	}
+	return err
+}
+
+// local takes a step on this machine, if there is one. No other box would help if it fails.
+func local(step func() error) error {
+	if step == nil {
+		return nil
+	}
+	if err := step(); err != nil {
+		return localError{err}
 	}
 	return nil
 }

@@ -58,6 +58,20 @@ func (s sighting) follows(earlier sighting) bool {
 func (c *Client) note(name string, s sighting) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.noteLocked(name, s)
+}
+
+// deliver hands over what a read has got, unless a concurrent one has seen something newer. None can between the two.
+func (c *Client) deliver(name string, s sighting, handOver func() error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.noteLocked(name, s) {
+		return errOvertaken
+	}
+	return handOver()
+}
+
+func (c *Client) noteLocked(name string, s sighting) bool {
 	earlier := c.seen[name]
 	if !s.follows(earlier) {
 		// Boxes may differ on since when a name has led to the same file.
