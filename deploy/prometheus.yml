@@ -4,6 +4,7 @@
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: tidewater
+    scheme: https # as in the url below. A box behind a proxy that ends TLS can't tell
     scrape_interval: 1m
     authorization: &observer
       type: Bearer # Prometheus 2.42's discovery has no default

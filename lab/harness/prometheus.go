@@ -43,7 +43,8 @@ func StartPrometheus(t testing.TB, through *Box, edits ...string) Prometheus {
 	made := MustRun(t, "token", "create", "--role", "observer", "--json", "--admin-url", through.AdminURL, "--token", through.Token)
 	Must(t, json.Unmarshal([]byte(made), &keys))
 	secrets := WriteFolder(t, map[string][]byte{"tidewater.token": []byte(keys.Token)})
-	edits = append([]string{"https://publish.example:7401", through.AdminURL, "/etc/prometheus", secrets}, edits...)
+	scheme, _, _ := strings.Cut(through.AdminURL, ":")
+	edits = append([]string{"https://publish.example:7401", through.AdminURL, "scheme: https", "scheme: " + scheme, "/etc/prometheus", secrets}, edits...)
 	dir := WriteFolder(t, map[string][]byte{
 		"prometheus.yml": []byte(strings.NewReplacer(edits...).Replace(string(settings))),
 		"alerts.yml":     alerts,
