@@ -14,14 +14,16 @@ import (
 var aVenueOfSix = shape{sites: 6, boxes: 6, trusted: func(site, box int) bool { return site < 5 && box == 0 }}
 
 func TestBoxesWhoseSitesFirstThreeHaveLostTheirUplinkFindTheNewsThemselves(t *testing.T) {
-	simulate(t, aVenueOfSix, func(n *network) {
+	hasStewards := shape{sites: 10, boxes: 6, trusted: func(site, box int) bool { return site < 9 && box == 0 }}
+	simulate(t, hasStewards, func(n *network) {
 		time.Sleep(2 * time.Minute) // for the backup parents that they chose as they joined to forget them
-		venue := n.inSite("s5-0")
+		venue := n.inSite("s9-0")
 		stranded := venue[:3]
 		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
 			isWithinSite := n.members[from].Site == n.members[to].Site
 			return isWithinSite || !slices.Contains(stranded, from) && !slices.Contains(stranded, to)
 		})
+		time.Sleep(2 * time.Second) // for the polls that are being held
 		rec := n.publish(n.status().Leader, "maps/a")
 		n.seen(10*time.Second, rec, venue)
 	})

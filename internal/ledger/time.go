@@ -58,14 +58,18 @@ func (cal *Calendar) keepDate() error {
 // Now is the best that this box knows of the date: its own clock where Date bears that out, and otherwise Date.
 // A slow clock prolongs nothing that the box has heard the end of, and a fast one counts only until Date is current.
 func (cal *Calendar) Now() time.Time {
-	date, current := cal.Date()
+	d := cal.date()
 	own := cal.config.Wall()
-	ahead := own.Sub(date)
-	isFast := current && ahead > replica.ClockTolerance
-	if ahead < 0 || isFast {
-		return date
+	if !bearsOut(d, own) {
+		return d.Earliest
 	}
 	return own
+}
+
+// bearsOut reports whether the present may be what a clock says, for all that the voters' date shows.
+func bearsOut(d replica.Date, own time.Time) bool {
+	ahead := own.Sub(d.Earliest)
+	return ahead >= 0 && (!d.Current || ahead <= d.Lag)
 }
 
 // Latest is Now for a decision that grants something until a date. When this box's own clock is wrong, Now is behind
@@ -86,7 +90,7 @@ func (cal *Calendar) Latest() time.Time {
 func latest(d replica.Date, own time.Time, stoodStill func() bool) time.Time {
 	ahead := own.Sub(d.Earliest)
 	switch {
-	case d.Current && (ahead < 0 || ahead > replica.ClockTolerance):
+	case d.Current && !bearsOut(d, own):
 		return d.Earliest.Add(d.Lag)
 	case ahead < -replica.ClockTolerance || !d.Current && stoodStill():
 		return d.Earliest.Add(math.MaxInt64) // the machine may have been off for any length of time

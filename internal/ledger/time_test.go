@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"harborline.example/tidewater/internal/ledger/voting"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/wire"
@@ -265,4 +267,31 @@ func TestAStolenParentCannotPlayBackASignedDate(t *testing.T) {
 			n.Errorf("the thief was asked: %t, and believed: %t", playedBack.Load(), learns)
 		}
 	})
+}
+
+func TestAClockThatIsALittleFastCountsForNoMoreThanTheVotersDateAllows(t *testing.T) {
+	simulate(t, oneOrdinarySite, func(n *network) {
+		const fast = "s2-0"
+		n.reboot(fast, 25*time.Second)
+		time.Sleep(3 * voting.LedgerTick)
+		if box := n.at(fast); box.Now().After(time.Now()) || time.Until(box.Latest()) > 7*time.Second {
+			n.Errorf("at %v it takes it to be %v, and %v at the latest", time.Now(), box.Now(), box.Latest())
+		}
+	})
+}
+
+func TestKnownIssueWhatHasExpiredStaysSoThoughMostVotersClocksGoBack(t *testing.T) {
+	var symptom error
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		time.Sleep(3 * voting.LedgerTick)
+		expired := n.at(loneHolder).Now()
+		for _, voter := range without(n.all, loneHolder)[1:] {
+			n.reboot(voter, -time.Hour)
+			time.Sleep(3 * voting.LedgerTick)
+		}
+		if latest := n.at(loneHolder).Latest(); latest.Before(expired) {
+			symptom = fmt.Errorf("what expired at %v is good again, since it is %v at the latest", expired, latest)
+		}
+	})
+	knownbug.Expect(t, "voters-clocks-set-back-revive-an-expired-token", symptom)
 }

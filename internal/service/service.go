@@ -57,6 +57,7 @@ const (
 type Catalog interface {
 	api.Confirmer
 	transact.FileFinder
+	Now() time.Time
 	Roster() *roster.Roster
 	Await(context.Context, object.Version) error
 	Bucket(name string) object.Bucket
@@ -130,7 +131,7 @@ func New(config Config) *Services {
 		answers:    newAnswers(),
 		clients:    newClients(),
 		collecting: semaphore.NewWeighted(maxLongBytes),
-		outbound:   outbound.New(),
+		outbound:   outbound.New(func() time.Time { return config.Catalog.Now() }),
 		wake:       make(chan struct{}, 1),
 		hosted:     map[object.Name]*hosted{},
 		routes:     map[object.Name]*route{},

@@ -33,6 +33,8 @@ type Request struct {
 	Publish func(context.Context, []Challenge) error
 	// Spend must succeed before the authority is asked to issue.
 	Spend func(context.Context) error
+	// Now is the date by which the authority's own certificate is tested.
+	Now func() time.Time
 }
 
 // An Error says what a failed Request has cost.
@@ -51,8 +53,9 @@ func (e *Error) Unwrap() error { return e.Err }
 func ByACME(ctx context.Context, r Request) ([]byte, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	defer transport.CloseIdleConnections()
+	transport.TLSClientConfig = &tls.Config{Time: r.Now}
 	if r.Order.Roots != "" {
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 		transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(r.Order.Roots))
 	}
 	s := &session{Request: r, transport: transport}

@@ -131,6 +131,7 @@ func (t *turn) obtain(ctx context.Context) (none certificate.Sealed, _ error) {
 		AccountKey: accountKey,
 		Key:        key,
 		Publish:    t.publish,
+		Now:        t.cfg.Ledger.Now,
 		Spend:      func(ctx context.Context) error { return t.record(ctx, func(at *reading) { at.spend(at.now) }) },
 	})
 	if err != nil {

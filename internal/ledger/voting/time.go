@@ -29,23 +29,40 @@ type reading struct {
 
 // agree works out what a majority of voters vouch for: that so much time has passed
 // between two readings, and that the date is this. Either is zero if no majority does.
-func agree(before, now map[roster.Box]reading, voters int) (t catalog.Time) {
+func agree(before, now map[roster.Box]reading, voters int, expected time.Time) catalog.Time {
+	return catalog.Time{ElapsedMs: agreePassed(before, now, voters), UnixMs: agreeDate(now, voters, expected.UnixMilli())}
+}
+
+func agreePassed(before, now map[roster.Box]reading, voters int) (ms int64) {
 	passed := passedAtEach(before, now)
+	majority := voters/2 + 1
+	if len(passed) < majority {
+		return 0
+	}
+	return min(max(passed[len(passed)-majority], 0), MaxStep.Milliseconds())
+}
+
+// agreeDate gives the median, which lies among any majority that are close together. Of two in the middle either
+// may be the one wrong clock, so it takes the nearer to what is expected from the last date.
+func agreeDate(now map[roster.Box]reading, voters int, expectedUnixMs int64) (unixMs int64) {
 	var dates []int64
 	for _, r := range now {
 		dates = append(dates, r.UnixMs)
 	}
 	slices.Sort(dates)
 	majority := voters/2 + 1
-	if len(passed) >= majority {
-		t.ElapsedMs = min(max(passed[len(passed)-majority], 0), MaxStep.Milliseconds())
-	}
 	for i := 0; i+majority <= len(dates); i++ {
-		if dates[i+majority-1]-dates[i] <= replica.ClockTolerance.Milliseconds() {
-			t.UnixMs = dates[(len(dates)-1)/2] // the median, which lies among any majority that are close together
+		if dates[i+majority-1]-dates[i] > replica.ClockTolerance.Milliseconds() {
+			continue
 		}
+		lower := dates[(len(dates)-1)/2]
+		upper := dates[len(dates)/2]
+		if expectedUnixMs-lower > upper-expectedUnixMs {
+			return upper
+		}
+		return lower
 	}
-	return t
+	return 0
 }
 
 // passedAtEach gives, in order, how much time each voter has seen pass. One that has restarted meanwhile goes by its
@@ -103,7 +120,7 @@ func uncounted(statuses map[roster.Box]voterStatus, elapsedMs int64, voters int)
 		}
 	}
 	// The rest of MaxStep is for the records that are committed between these readings and their entry.
-	return min(agree(since, clocksOf(statuses), voters).ElapsedMs, LedgerTick.Milliseconds())
+	return min(agreePassed(since, clocksOf(statuses), voters), LedgerTick.Milliseconds())
 }
 
 // dating is how far a new leader has got with the date. It takes no proposal until that is in its log, and confirms
@@ -178,7 +195,7 @@ func (n *node) dateTerms(ctx context.Context) {
 		n.do(ctx, func() { term = n.raft.BasicStatus().Term })
 		voters := n.voter.Replica.Catalog.Summary().VoterSet.Voters()
 		dateOf := func(statuses map[roster.Box]voterStatus) catalog.Time {
-			return agree(nil, clocksOf(statuses), len(voters))
+			return agree(nil, clocksOf(statuses), len(voters), n.voter.Replica.Date().Earliest)
 		}
 		asked := n.runTime()
 		date := dateOf(n.voter.askStatusesUntil(ctx, voters, func(s map[roster.Box]voterStatus) bool { return dateOf(s).UnixMs != 0 }))
@@ -230,7 +247,7 @@ func (n *node) keepTime(ctx context.Context) {
 			asked := n.runTime()
 			statuses := n.voter.askStatuses(ctx, voters)
 			now := clocksOf(statuses)
-			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters))}
+			c := catalog.Command{Op: catalog.OpTick, Time: agree(before, now, len(voters), n.voter.Replica.Date().Earliest)}
 			if !due {
 				c.Op = catalog.OpDate
 				c.Time.ElapsedMs = 0

@@ -2,6 +2,7 @@ package voting
 
 import (
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/roster"
@@ -19,14 +20,16 @@ func TestTheVotersTimeIsWhatAMajorityVouchFor(t *testing.T) {
 		now  map[roster.Box]reading
 		want catalog.Time
 	}{
-		"one runs fast":            {map[roster.Box]reading{"a": at(year, today+year), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
-		"one restarted in 1970":    {map[roster.Box]reading{"a": at(-4000, 0), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
-		"one is fast, one silent":  {map[roster.Box]reading{"a": at(year, today+year), "b": sound}, catalog.Time{ElapsedMs: 10_000}},
-		"only one answers":         {map[roster.Box]reading{"a": sound}, catalog.Time{}},
-		"every wall clock jumps":   {map[roster.Box]reading{"a": at(10_000, today+year), "b": at(10_000, today+year)}, catalog.Time{ElapsedMs: 10_000, UnixMs: today + year}},
-		"the last tick is far off": {map[roster.Box]reading{"a": at(year, today), "b": at(year, today)}, catalog.Time{ElapsedMs: MaxStep.Milliseconds(), UnixMs: today}},
+		"one runs fast":                    {map[roster.Box]reading{"a": at(year, today+year), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"one restarted in 1970":            {map[roster.Box]reading{"a": at(-4000, 0), "b": sound, "c": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"one is fast, one silent":          {map[roster.Box]reading{"a": at(year, today+year), "b": sound}, catalog.Time{ElapsedMs: 10_000}},
+		"one is a little slow, one silent": {map[roster.Box]reading{"a": at(10_000, today-25_000), "b": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"one is a little fast, one silent": {map[roster.Box]reading{"a": at(10_000, today+25_000), "b": sound}, catalog.Time{ElapsedMs: 10_000, UnixMs: today}},
+		"only one answers":                 {map[roster.Box]reading{"a": sound}, catalog.Time{}},
+		"every wall clock jumps":           {map[roster.Box]reading{"a": at(10_000, today+year), "b": at(10_000, today+year)}, catalog.Time{ElapsedMs: 10_000, UnixMs: today + year}},
+		"the last tick is far off":         {map[roster.Box]reading{"a": at(year, today), "b": at(year, today)}, catalog.Time{ElapsedMs: MaxStep.Milliseconds(), UnixMs: today}},
 	} {
-		if got := agree(before, scene.now, 3); got != scene.want {
+		if got := agree(before, scene.now, 3, time.UnixMilli(today-500)); got != scene.want {
 			t.Errorf("%s: %+v, want %+v", name, got, scene.want)
 		}
 	}

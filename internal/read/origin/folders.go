@@ -18,7 +18,7 @@ const absentPage = "tidewater-no-such-page.html"
 func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 	header := http.Header{}
 	maps.Copy(header, p.conditions)
-	answer, err := getTarget(ctx, p.bucket.Origin, p.target, header)
+	answer, err := getTarget(ctx, p.bucket.Origin, p.target, header, r.cfg.Ledger.Now)
 	key := p.name.WithoutQuery().Key()
 	folder, document := path.Split(key)
 	if err != nil || document != p.bucket.IndexKey() {
@@ -31,19 +31,19 @@ func (r *Reader) request(ctx context.Context, p attempt) (*response, error) {
 		other = key
 	}
 	if answer.redirectsTo(other) || isFolder && answer.isXML() && answer.mayBeListing() {
-		return getTarget(ctx, p.bucket.Origin, escapeKey(other)+query, header)
+		return getTarget(ctx, p.bucket.Origin, escapeKey(other)+query, header, r.cfg.Ledger.Now)
 	}
 	if !isFolder || !answer.isNoPage() {
 		return answer, nil
 	}
-	index, err := getTarget(ctx, p.bucket.Origin, escapeKey(key)+query, header)
+	index, err := getTarget(ctx, p.bucket.Origin, escapeKey(key)+query, header, r.cfg.Ledger.Now)
 	if err != nil || index.isFailure() {
 		return index, err
 	}
 	if !hasObject(index.StatusCode) && index.StatusCode != http.StatusNotModified {
 		return answer, nil
 	}
-	absent, err := getTarget(ctx, p.bucket.Origin, escapeKey(folder)+absentPage, http.Header{})
+	absent, err := getTarget(ctx, p.bucket.Origin, escapeKey(folder)+absentPage, http.Header{}, r.cfg.Ledger.Now)
 	switch {
 	case err != nil:
 		return nil, err

@@ -27,7 +27,7 @@ func TestAnObjectStoresListingIsNoHomePage(t *testing.T) {
 		}))
 		t.Cleanup(store.Close)
 		home := attempt{question: question{name: "site/index.html"}, bucket: object.Bucket{Origin: store.URL}}
-		answer, err := new(Reader).request(t.Context(), home)
+		answer, err := (&Reader{cfg: Config{Ledger: onlyClock{}}}).request(t.Context(), home)
 		if err != nil {
 			t.Fatal(err)
 		}

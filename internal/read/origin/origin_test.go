@@ -53,7 +53,7 @@ func TestBytesThatAnOriginSendsAgainNeedNoRoom(t *testing.T) {
 	r := New(Config{Net: world.Add(roster.Member{Box: "depot-0", Site: "depot"}), Ledger: frozen{Box: apitest.New()}, Publisher: fullNetwork{}})
 	for had, wantSame := range map[string]bool{"fares": true, "older fares": false} {
 		old := object.Record{Name: "old/fares", Version: 7, ContentType: "text/plain", MD5: md5.Sum([]byte(had)), Origin: &object.Origin{}}
-		answer, err := getTarget(t.Context(), server.URL, "fares", http.Header{})
+		answer, err := getTarget(t.Context(), server.URL, "fares", http.Header{}, time.Now)
 		if err != nil {
 			t.Fatal(err)
 		}

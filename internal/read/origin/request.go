@@ -41,17 +41,17 @@ type response struct {
 	waited   time.Duration
 }
 
-// getTarget asks an origin for a target.
-func getTarget(ctx context.Context, origin, target string, header http.Header) (*response, error) {
+// getTarget asks an origin for a target. Its certificate is tested by the date that now gives.
+func getTarget(ctx context.Context, origin, target string, header http.Header, now func() time.Time) (*response, error) {
 	top, err := locate(origin, "")
 	if err != nil {
 		return nil, failure("has no valid URL", err)
 	}
 	asked, _ := locate(origin, target) // only the origin can be at fault
-	r, err := get(ctx, asked, header, true)
+	r, err := get(ctx, asked, header, true, now)
 	if err == nil && r.isUnframed() {
 		r.conn.Close()
-		r, err = get(ctx, asked, header, false) // some servers leave out the chunks only because they were asked to close
+		r, err = get(ctx, asked, header, false, now) // some servers leave out the chunks only because they were asked to close
 	}
 	if err == nil && r.isUnframed() {
 		return nil, failure("sent neither a Content-Length nor chunks, without which the whole object can't be told from a part", nil)
@@ -100,13 +100,13 @@ func (r *response) isPart() bool {
 
 // get makes one request, on a connection of its own. http.Client would stop reading at the Content-Length,
 // and so take the start of an object for all of it if that was too small.
-func get(ctx context.Context, u *url.URL, header http.Header, askToClose bool) (_ *response, err error) {
+func get(ctx context.Context, u *url.URL, header http.Header, askToClose bool, now func() time.Time) (_ *response, err error) {
 	deadline := time.Now().Add(stepTime)
 	dialer := &net.Dialer{Deadline: deadline}
 	dial := dialer.DialContext
 	port := "80"
 	if u.Scheme == "https" {
-		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
+		dial = (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{Time: now}}).DialContext
 		port = "443"
 	}
 	conn, err := dial(ctx, "tcp", net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)))

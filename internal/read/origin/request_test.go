@@ -26,7 +26,7 @@ func rawOrigin(t *testing.T, answer func(*http.Request) string) string {
 
 func TestAnAnswerThatEndsOnlyWithItsConnectionIsNoObject(t *testing.T) {
 	dying := rawOrigin(t, func(*http.Request) string { return "HTTP/1.0 200 OK\r\n\r\nthe first third" })
-	_, err := getTarget(t.Context(), dying, "map", http.Header{})
+	_, err := getTarget(t.Context(), dying, "map", http.Header{}, time.Now)
 	if err == nil || object.AsRefusal(err).Reason != object.ServiceFailed {
 		t.Errorf("got %v", err)
 	}
@@ -39,7 +39,7 @@ func TestAnOriginThatSendsChunksOnlyOnAnOpenConnectionIsAskedForThem(t *testing.
 		}
 		return "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nwhole\r\n0\r\n\r\n"
 	})
-	answer, err := getTarget(t.Context(), frugal, "map", http.Header{})
+	answer, err := getTarget(t.Context(), frugal, "map", http.Header{}, time.Now)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,7 +50,7 @@ func TestAnOriginThatSendsChunksOnlyOnAnOpenConnectionIsAskedForThem(t *testing.
 
 func TestAnOriginNeedsNoLengthToSayThatAnAnswerIsPrivate(t *testing.T) {
 	login := rawOrigin(t, func(*http.Request) string { return "HTTP/1.0 200 OK\r\nCache-Control: private\r\n\r\nlog in" })
-	answer, err := getTarget(t.Context(), login, "map", http.Header{})
+	answer, err := getTarget(t.Context(), login, "map", http.Header{}, time.Now)
 	if err != nil || whyNotShared(answer.StatusCode, answer.Header) == "" {
 		t.Errorf("got %v, so what was fetched before would not be withdrawn", err)
 	}
@@ -61,7 +61,7 @@ func TestAnAnswerThatCallsItselfAPartIsNoObject(t *testing.T) {
 		muddled := rawOrigin(t, func(*http.Request) string {
 			return "HTTP/1.1 200 OK\r\nContent-Length: 3\r\nContent-Range: " + span + "\r\n\r\nabc"
 		})
-		if _, err := getTarget(t.Context(), muddled, "map", http.Header{}); (err == nil) != whole {
+		if _, err := getTarget(t.Context(), muddled, "map", http.Header{}, time.Now); (err == nil) != whole {
 			t.Errorf("%s: got %v", span, err)
 		}
 	}

@@ -34,9 +34,10 @@ const (
 // A Client has one box's connections to upstreams.
 type Client struct{ transport *http.Transport }
 
-// New makes a Client. It follows no redirect, keeps no cookie and uses no proxy.
-func New() *Client {
+// New makes a Client. It follows no redirect, keeps no cookie and uses no proxy. Certificates are tested by the date that now gives.
+func New(now func() time.Time) *Client {
 	return &Client{transport: &http.Transport{
+		TLSClientConfig:        &tls.Config{Time: now},
 		DisableCompression:     true,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 		MaxIdleConns:           maxIdle,

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/service/guest"
 )
@@ -65,7 +66,7 @@ func TestAnUpstreamIsAskedOnceAndWithinBounds(t *testing.T) {
 		}
 	}))
 	defer upstream.Close()
-	client := New()
+	client := New(time.Now)
 	defer client.Close()
 	for _, c := range [][2]string{
 		{"/echo", upstream.URL + " got hi"},
@@ -87,5 +88,16 @@ func TestARequestThatIsLongerThanItSaysIsNotSent(t *testing.T) {
 		if (request != nil) != isSent {
 			t.Errorf("with the body %q, sending is %v", body, !isSent)
 		}
+	}
+}
+
+func TestAnUpstreamsCertificateIsTestedByTheVotersDate(t *testing.T) {
+	upstream := httptest.NewTLSServer(http.NotFoundHandler())
+	defer upstream.Close()
+	client := New(func() time.Time { return upstream.Certificate().NotAfter.Add(time.Hour) })
+	defer client.Close()
+	request, _ := Parse([]byte("GET "+upstream.URL+"/ HTTP/1.1\r\n\r\n"), []string{upstream.URL})
+	if answer := string(client.Do(t.Context(), request)); !strings.Contains(answer, "has expired") {
+		t.Errorf("after the certificate's end: %s", answer)
 	}
 }
