@@ -234,6 +234,11 @@ type Upload struct {
 	Copied          *object.Source
 	// Origin is set for bytes from the bucket's origin.
 	Origin *object.Origin
+	// Unvetted is as in object.Record.
+	Unvetted bool
+	// KnownRoot, unless zero, is the Root of a version that has the same bytes. A large version takes
+	// it, since its own would depend on how it was cut.
+	KnownRoot object.Hash
 	// Compressible is set if the origin would have compressed the bytes, whatever their type.
 	Compressible bool
 	// Staged saves the version without making it the name's newest. IsEncoded says that it is a compressed variant.

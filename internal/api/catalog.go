@@ -53,6 +53,8 @@ type Catalog interface {
 	Before(object.Name, object.Version) (object.Record, bool)
 	// At finds one of a name's unreleased versions.
 	At(object.Name, object.Version) (object.Record, bool)
+	// LatestNumber is a version's own number, or that of its latest repeat by an S3 undo.
+	LatestNumber(object.Name, object.Version) object.Version
 	// List is the newest record of each name that has the prefix and sorts after after, deletions included.
 	List(prefix, after string, limit int) []object.Record
 }

@@ -33,3 +33,16 @@ func (s *Stream) Close() {
 		s.Rest.Close()
 	}
 }
+
+// CopyOf is the upload of a version's bytes and headers, which a body gives again.
+func CopyOf(rec *object.Record, body io.Reader) Upload {
+	return Upload{
+		Name:        rec.Name,
+		Size:        rec.Size,
+		Body:        body,
+		ContentType: rec.ContentType,
+		Meta:        rec.Meta,
+		Unvetted:    rec.IsUnvetted(),
+		KnownRoot:   rec.Root,
+	}
+}

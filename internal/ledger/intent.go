@@ -40,6 +40,7 @@ func (e *Evidence) SignIntent(r object.Record, t Ticket) ([]byte, error) {
 		Parts:       r.Parts,
 		Meta:        r.Meta,
 		Tags:        r.Tags,
+		Unvetted:    r.IsUnvetted(),
 	}})
 	if len(body) > maxCommandBytes {
 		return nil, object.Refuse(object.TooLarge, "a ledger entry may have at most %d bytes", maxCommandBytes)

@@ -59,6 +59,9 @@ type Record struct {
 	Dating *Dating `cbor:"60,keyasint,omitempty"`
 	// Origin is set if the record only repeats what the bucket's origin said, and so is to be refreshed. A publisher's never is.
 	Origin *Origin `cbor:"20,keyasint,omitempty"`
+	// Unvetted marks bytes that no publisher has sent: a service wrote them, or they were copied from
+	// such bytes or from an origin's. It is kept from the ledger's format 7. See IsUnvetted.
+	Unvetted bool `cbor:"220,keyasint,omitempty"`
 	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed variant.
 	Staged bool `cbor:"21,keyasint,omitempty"`
 	// Slot is set only in an entry. A staged version joins that staging, and any other completes it.
@@ -72,9 +75,12 @@ type Record struct {
 	NamedAt Version `cbor:"30,keyasint,omitempty"`
 }
 
-// ModuleTags are the Tags of a .wasm that a service has written, or that an undo took from an origin's.
-// A stranger may have chosen its bytes, so it is never run, even once its prefix is no longer writable.
+// ModuleTags are the Tags that stand for Unvetted in a .wasm from before the ledger's format 7.
 const ModuleTags = "written-by=service"
+
+// IsUnvetted reports whether a stranger may have chosen the record's bytes, which are therefore never
+// run. Whatever publishes a record's bytes again must pass this on.
+func (r *Record) IsUnvetted() bool { return r.Unvetted || r.Origin != nil || r.Tags == ModuleTags }
 
 // TagsPrefix begins every TagsKey.
 const TagsPrefix = "tags/"

@@ -331,11 +331,8 @@ func (s *Services) compileAfresh(ctx context.Context, v *version) (*sandbox.Prog
 	if record.Size == 0 || record.Size > guest.MaxModuleBytes {
 		return nil, sandbox.NoService(fmt.Sprintf("a service has 1 to %d bytes", guest.MaxModuleBytes))
 	}
-	if record.Tags == object.ModuleTags {
-		return nil, sandbox.NoService("it was written by a service, or came from an origin")
-	}
-	if record.Origin != nil { // where any visitor may have put it
-		return nil, sandbox.NoService("it came from the bucket's origin, and only what a publisher has published is run")
+	if record.IsUnvetted() {
+		return nil, sandbox.NoService("it was written by a service, or came from the bucket's origin, or is a copy of such a file, and only what a publisher has sent is run")
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()

@@ -134,6 +134,7 @@ func (b *Box) Publish(_ context.Context, u api.Upload) (object.Record, error) {
 	rec := object.Record{Name: u.Name, Size: int64(len(data)), Root: object.Sum(data), MD5: md5.Sum(data), ContentType: u.ContentType, Meta: u.Meta}
 	rec.Tags = u.Tags
 	rec.Origin = u.Origin
+	rec.Unvetted = u.Unvetted
 	rec.Multipart = u.Multipart
 	rec.BeganUnixMs = u.BeganUnixMs
 	if u.Parts > 0 {
@@ -210,6 +211,19 @@ func (b *Box) IsUnconfirmed(object.Version) bool { return b.IsInDoubt.Load() }
 
 // ForgottenSize implements api.Catalog.
 func (b *Box) ForgottenSize(name object.Name) int64 { return b.ForgottenSizes[name] }
+
+// LatestNumber implements api.Catalog.
+func (b *Box) LatestNumber(name object.Name, version object.Version) object.Version {
+	named, _ := b.At(name, version)
+	rec, exists := b.Newest(name)
+	for exists && rec.Version > version {
+		if rec.Original() == named.Original() {
+			return rec.Version
+		}
+		rec, exists = b.Before(name, rec.Version)
+	}
+	return version
+}
 
 // WasCompleted implements api.Catalog, as a ledger does that remembers no completion.
 func (*Box) WasCompleted(object.Name, string, object.Version) (was, isKnown bool) {

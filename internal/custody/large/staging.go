@@ -130,7 +130,7 @@ func (s *staging) join(ctx context.Context, u *api.Upload, parts []object.Part, 
 	if err != nil {
 		return err
 	}
-	u.Joined = &api.Joined{Manifest: object.ManifestOf(parts), Root: root}
+	u.Joined = &api.Joined{Manifest: object.ManifestOf(parts), Root: cmp.Or(u.KnownRoot, root)}
 	if !u.Staged { // a deploy's file joins that deploy's staging, and this one ends at Abandon
 		u.Slot = object.Slot{Staging: s.terms.ID}
 	}

@@ -85,6 +85,7 @@ func (u *upload) describe() {
 	draft.Parts = in.Parts
 	draft.MD5 = in.PartsMD5
 	draft.Origin = in.Origin
+	draft.Unvetted = in.Unvetted
 	draft.Staged = in.Staged
 	draft.Slot = in.Slot
 	draft.Encoded = in.Encoded

@@ -210,18 +210,23 @@ func dateOfSources(chosen []parts.Part) (unixMs int64) {
 	return unixMs
 }
 
-// refuseMiscut refuses parts that are the start of one source, and stop where an earlier version of it did. A tool cuts
-// its ranges for the size that it was told, whenever and by whichever box, so it has left the end out and doesn't know.
-func (c *call) refuseMiscut(chosen []parts.Part) error {
-	from := chosen[0].Source
-	var end int64
+// startCopied gives the source that the parts are the start of, and where in it they end. Both are zero if there is none.
+func startCopied(chosen []parts.Part) (from parts.Source, end int64) {
+	from = chosen[0].Source
 	for _, part := range chosen {
-		if part.Source.Name != from.Name || part.Source.Offset != end {
-			return nil
+		if part.Source.Name != from.Name || part.Source.Root != from.Root || part.Source.Offset != end {
+			return parts.Source{}, 0
 		}
 		end += part.Size
 	}
-	if end < from.Size && c.mayHaveHadSize(from.Name, from.Previous, end) {
+	return from, end
+}
+
+// refuseMiscut refuses parts that are the start of one source, and stop where an earlier version of it did. A tool cuts
+// its ranges for the size that it was told, whenever and by whichever box, so it has left the end out and doesn't know.
+func (c *call) refuseMiscut(chosen []parts.Part) error {
+	from, end := startCopied(chosen)
+	if from.Name != "" && end < from.Size && c.mayHaveHadSize(from.Name, from.Previous, end) {
 		return object.Refuse(object.ConditionFailed, "the parts leave out the end of %s, which may have grown since they were cut; copy it again, or name its versionId", from.Name)
 	}
 	return nil
@@ -258,9 +263,13 @@ func (c *call) publishParts(plan parts.Plan, chosen []parts.Part, checksum paylo
 	if version, ontoItself := sources[c.name]; ontoItself {
 		upload.Condition.OneOf = []object.Version{version} // or it would undo a write that came meanwhile
 	}
+	if from, end := startCopied(chosen); end == from.Size {
+		upload.KnownRoot = from.Root
+	}
 	md5s := md5.New()
 	for _, part := range chosen {
 		upload.Size += part.Size
+		upload.Unvetted = upload.Unvetted || part.Source.IsUnvetted
 		md5s.Write(part.MD5[:])
 	}
 	md5s.Sum(upload.PartsMD5[:0])

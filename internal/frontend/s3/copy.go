@@ -9,6 +9,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
+	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/httpd/intake"
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
@@ -25,7 +26,8 @@ func (c *call) copyObject() error {
 		return err
 	}
 	defer from.Close()
-	upload := api.Upload{Size: from.Record.Size, Body: from, ContentType: from.Record.Type(), Meta: from.Record.Meta}
+	upload := api.CopyOf(&from.Record, from)
+	upload.ContentType = from.Record.Type()       // which the new key might not imply
 	upload.BeganUnixMs = from.Record.DateUnixMs() // which is its date until the ledger has format 5
 	upload.Copied = &object.Source{}
 	if from.ofNewest {
@@ -171,4 +173,16 @@ type source struct {
 	api.Stream
 	// ofNewest says that the request named no version.
 	ofNewest bool
+}
+
+// ofPart is what a part that is copied from the source remembers of it.
+func (from *source) ofPart() parts.Source {
+	rec := &from.Record
+	source := parts.Source{DateUnixMs: rec.DateUnixMs(), Root: rec.Root, Size: rec.Size, IsUnvetted: rec.IsUnvetted(), Offset: from.Span.Offset}
+	if from.ofNewest {
+		source.Name = rec.Name
+		source.Version = rec.Version
+		source.Previous = rec.Previous
+	}
+	return source
 }

@@ -52,18 +52,7 @@ func (c *call) putPart() error {
 			return err
 		}
 		defer from.Close()
-		var source parts.Source
-		if from.ofNewest {
-			source = parts.Source{
-				Name:     from.Record.Name,
-				Version:  from.Record.Version,
-				Previous: from.Record.Previous,
-				Size:     from.Record.Size,
-				Offset:   from.Span.Offset,
-			}
-		}
-		source.DateUnixMs = from.Record.DateUnixMs()
-		part, err := put(from.Span.Length, from, &payload.Checksum{}, source)
+		part, err := put(from.Span.Length, from, &payload.Checksum{}, from.ofPart())
 		if err != nil {
 			return err
 		}

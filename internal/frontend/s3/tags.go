@@ -98,10 +98,21 @@ func (c *call) sendTags(tags []tag) error {
 
 // tagsOf is what a version was published with, unless that has been replaced.
 func (c *call) tagsOf(rec *object.Record) string {
+	rec = c.latestOf(rec)
 	if later, ok := c.Settings.Setting(rec.TagsKey()); ok {
 		return strings.TrimPrefix(string(later), noTags)
 	}
 	return rec.Tags
+}
+
+// latestOf gives the record that has a version's tags: its latest repeat, or else its own.
+func (c *call) latestOf(rec *object.Record) *object.Record {
+	if number := c.Catalog.LatestNumber(rec.Name, rec.Version); number != rec.Version {
+		if latest, isKept := c.Catalog.At(rec.Name, number); isKept {
+			return &latest
+		}
+	}
+	return rec
 }
 
 // namedVersion finds the version that a request about tags or an ACL names. Those have no need of its bytes.
@@ -155,21 +166,23 @@ func (c *call) retag(tags string) error {
 
 var errReplaced = object.Refuse(object.Conflict, "the version was replaced before it was tagged")
 
-// retagOnce sees to it that the version is still the one that the request names, or a copy onto itself could drop the tags.
+// retagOnce sees to it that the record is still the one that the request names, or a copy onto itself or an undo could drop the tags.
 func (c *call) retagOnce(tags string) error {
-	rec, err := c.namedVersion()
+	named, err := c.namedVersion()
 	if err != nil {
 		return err
 	}
+	rec := c.latestOf(&named)
 	ctx := caller.BasedOn(c.ctx, object.Basis{Name: rec.Name}, func() error {
-		if newest, _ := c.Catalog.Newest(rec.Name); newest.Version != rec.Version {
+		now, _ := c.Catalog.Newest(rec.Name)
+		if c.namesVersion() {
+			now = *c.latestOf(rec)
+		}
+		if now.Version != rec.Version {
 			return errReplaced
 		}
 		return nil
 	})
-	if version, _ := parseVersionID(c.query.Get("versionId")); version != 0 {
-		ctx = c.ctx
-	}
 	if err := c.setUnder(ctx, rec.TagsKey(), noTags+tags); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
@@ -28,11 +27,10 @@ const (
 // originalOf gives the version that a record repeats, or else the record's own. A marker has its
 // RepeatMark as its tags, which no client can set.
 func (c *call) originalOf(rec *object.Record) object.Version {
-	mark := rec.Multipart
 	if rec.Deleted {
-		mark = c.tagsOf(rec)
+		return cmp.Or(object.ParseRepeatMark(c.tagsOf(rec)), rec.Version)
 	}
-	return cmp.Or(object.ParseRepeatMark(mark), rec.Version)
+	return rec.Original()
 }
 
 // eraseVersion erases a version with its original and its repeats. If the name's newest is among
@@ -49,7 +47,7 @@ func (c *call) eraseVersion(turn *writes.Turn, name object.Name, version object.
 		newest, _ := c.Catalog.Newest(name)
 		covered, err := c.coveredBy(&newest, original)
 		isOrigins := c.originalOf(&newest) == original && c.leavesNameToOrigin(&newest, &covered)
-		if covered.Version != 0 && !covered.Deleted && !isOrigins {
+		if c.isRepeatable(&covered) {
 			err = c.repeat(turn, &covered, newest.Version)
 		}
 		if reason := reasonOf(err); reason == object.ConditionFailed || reason == object.NotFound {
@@ -89,8 +87,14 @@ func reasonOf(err error) object.Reason {
 	return object.AsRefusal(err).Reason
 }
 
-// leavesNameToOrigin reports whether erasing a name's newest record has the name fetched again. What
-// an origin gave is not repeated, or it would outlast the origin's changes and withdrawals. A
+// isRepeatable reports whether a record that an erasure uncovers is published again. What the bucket's
+// origin gave is not, or it would outlast the origin's changes and withdrawals.
+func (c *call) isRepeatable(covered *object.Record) bool {
+	isOrigins := covered.Origin != nil && c.Catalog.Bucket(covered.Name.Bucket()).Origin != ""
+	return covered.Version != 0 && !covered.Deleted && !isOrigins
+}
+
+// leavesNameToOrigin reports whether erasing a name's newest record has the name fetched again. A
 // publisher's marker stays a takedown, and erasing a fetched file begins one, or a tool that
 // empties a bucket would undo them.
 func (c *call) leavesNameToOrigin(newest, covered *object.Record) bool {
@@ -139,32 +143,22 @@ func (c *call) repeat(turn *writes.Turn, rec *object.Record, newest object.Versi
 	}
 	body := &api.Stream{Answer: answer}
 	defer body.Close()
-	ctx := caller.Assuming(c.ctx, func() error {
-		if _, isKept := c.Catalog.At(rec.Name, rec.Version); !isKept {
-			return object.Refuse(object.NotFound, "version %d of %s has been erased", rec.Version, rec.Name)
+	upload := api.CopyOf(rec, body)
+	upload.Condition = object.Condition{Below: newest + 1, Sender: turn}
+	upload.Parts = rec.Parts
+	upload.PartsMD5 = rec.MD5
+	upload.Tags = c.tagsOf(rec)
+	upload.Multipart = object.RepeatMark(rec.Original())
+	upload.Copied = &object.Source{}
+	upload.Permit = func() error { return c.permitIn(turn) }
+	upload.Patience = turn.Patience()
+	ctx := caller.BasedOn(c.ctx, object.Basis{Setting: rec.TagsKey()}, func() error {
+		if _, isKept := c.Catalog.At(rec.Name, rec.Version); !isKept || c.tagsOf(rec) != upload.Tags {
+			return object.Refuse(object.ConditionFailed, "version %d of %s has been erased or tagged", rec.Version, rec.Name)
 		}
 		return nil
 	})
-	tags := c.tagsOf(rec)
-	isStrangersModule := rec.Tags == object.ModuleTags || rec.Origin != nil && strings.HasSuffix(rec.Name.Key(), ".wasm")
-	if isStrangersModule { // under any other tags, the repeat could be run
-		tags = object.ModuleTags
-	}
-	_, err = c.Publisher.Publish(ctx, api.Upload{
-		Name:        rec.Name,
-		Size:        rec.Size,
-		Body:        body,
-		Condition:   object.Condition{Below: newest + 1, Sender: turn},
-		ContentType: rec.ContentType,
-		Meta:        rec.Meta,
-		Parts:       rec.Parts,
-		PartsMD5:    rec.MD5,
-		Tags:        tags,
-		Multipart:   object.RepeatMark(c.originalOf(rec)),
-		Copied:      &object.Source{},
-		Permit:      func() error { return c.permitIn(turn) },
-		Patience:    turn.Patience(),
-	})
+	_, err = c.Publisher.Publish(ctx, upload)
 	return err
 }
 

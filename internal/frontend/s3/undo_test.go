@@ -1,6 +1,7 @@
 package s3_test
 
 import (
+	"crypto/rand"
 	"slices"
 	"strings"
 	"sync"
@@ -183,8 +184,8 @@ func TestAnUndoMakesNoServiceOfAModuleThatAFormerOriginLeft(t *testing.T) {
 	must(r.box.Publish(r.ctx, fetch))
 	r.erase("a.wasm", r.put("a.wasm", "a mistake").VersionId)
 	r.reads(r.getting("a.wasm"), "code")
-	if newest, _ := r.box.Newest(fetch.Name); newest.Tags != object.ModuleTags {
-		t.Errorf("its record's tags are %q, so it could be run", newest.Tags)
+	if newest, _ := r.box.Newest(fetch.Name); !newest.IsUnvetted() {
+		t.Error("the repeat could be run")
 	}
 }
 
@@ -195,7 +196,37 @@ func TestAnUndoKeepsTheMarkOfAModuleThatAServiceWrote(t *testing.T) {
 	must(r.DeleteObjectTagging(r.ctx, &sdk.DeleteObjectTaggingInput{Bucket: r.bucket, Key: new("a.wasm")}))
 	r.erase("a.wasm", r.put("a.wasm", "a mistake").VersionId)
 	r.reads(r.getting("a.wasm"), "code")
-	if newest, _ := r.box.Newest(write.Name); newest.Tags != object.ModuleTags {
-		t.Errorf("its record's tags are %q, so it could be run", newest.Tags)
+	if newest, _ := r.box.Newest(write.Name); !newest.IsUnvetted() {
+		t.Error("the repeat could be run")
+	}
+}
+
+func TestUndoingTheDeletionOfAFetchedFileLeavesItTakenDown(t *testing.T) {
+	r := newRig(t)
+	must(0, r.box.Configure(r.ctx, "clips", object.BucketChange{Origin: new("https://origin.example")}))
+	must(r.box.Publish(r.ctx, api.Upload{Name: "clips/menu", Body: strings.NewReader("soup"), Origin: &object.Origin{}}))
+	r.erase("menu", nil)
+	_, marker := r.versions()
+	r.erase("menu", marker)
+	if newest, _ := r.box.Newest("clips/menu"); !newest.Deleted || newest.Origin != nil {
+		t.Errorf("the name's newest record is %+v, want a publisher's deletion", newest)
+	}
+}
+
+func TestARepeatAndItsOriginalHaveOneSetOfTags(t *testing.T) {
+	r := newRig(t)
+	original := r.put("menu", "soup").VersionId
+	r.erase("menu", r.put("menu", "a mistake").VersionId)
+	_, repeat := r.versions()
+	for _, tagged := range []*string{original, repeat, nil} {
+		want := rand.Text()
+		tags := &types.Tagging{TagSet: []types.Tag{{Key: new("cook"), Value: &want}}}
+		must(r.PutObjectTagging(r.ctx, &sdk.PutObjectTaggingInput{Bucket: r.bucket, Key: new("menu"), VersionId: tagged, Tagging: tags}))
+		for _, read := range []*string{original, repeat, nil} {
+			got := must(r.GetObjectTagging(r.ctx, &sdk.GetObjectTaggingInput{Bucket: r.bucket, Key: new("menu"), VersionId: read}))
+			if len(got.TagSet) != 1 || *got.TagSet[0].Value != want {
+				t.Fatalf("one of the version's numbers has %d tags, or those from before", len(got.TagSet))
+			}
+		}
 	}
 }

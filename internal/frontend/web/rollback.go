@@ -166,7 +166,8 @@ func (fe *Frontend) restage(ctx context.Context, grant access.Grant, file object
 	}
 	bytes := &api.Stream{Answer: answer}
 	defer bytes.Close()
-	upload := api.Upload{Name: file.Name, Size: file.Size, Body: bytes, ContentType: file.ContentType, Meta: file.Meta, Staged: true}
+	upload := api.CopyOf(&file, bytes)
+	upload.Staged = true
 	staged, err := fe.cfg.Publisher.Publish(ctx, upload)
 	if err != nil && object.AsRefusal(err).Reason != object.NoRoom {
 		return 0, notNow(err)

@@ -303,6 +303,7 @@ func (s *step) store(r, previous object.Record) object.Record {
 
 // stamp gives a record its place, after its name's newest.
 func (s *step) stamp(r, previous object.Record) object.Record {
+	r.Unvetted = r.Unvetted && s.Format >= Format7
 	return s.date(placed(r, previous, s.Mark.Position, s.Time.ElapsedMs), previous)
 }
 

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 )
@@ -56,7 +54,7 @@ func (s *step) eraseRecord(r object.Record) {
 
 // numbersOf lists the numbers under which a record's file is kept, oldest first.
 func numbersOf(v *tables.View, r *object.Record) (numbers []object.Version) {
-	original := cmp.Or(object.ParseRepeatMark(r.Multipart), r.Version)
+	original := r.Original()
 	prefix := nameKey(r.Name, original)
 	if v.Get(names, prefix) != nil {
 		numbers = append(numbers, original)
@@ -66,6 +64,19 @@ func numbersOf(v *tables.View, r *object.Record) (numbers []object.Version) {
 		return true
 	})
 	return numbers
+}
+
+// firstNumberFrom is the earliest number of the files that a name has from a version on.
+func firstNumberFrom(v *tables.View, name object.Name, from object.Version) object.Version {
+	prefix := string(name) + "\x00"
+	v.AscendPrefix(repeats, prefix, prefix, func(key string, row []byte) bool {
+		of, original := splitNameKey(key[:len(key)-numberKeyBytes])
+		if of == name && decode[object.Version](row) >= from {
+			from = min(from, original)
+		}
+		return of == name
+	})
+	return from
 }
 
 // LatestNumber is the number by which a version is erased: its own, or that of its latest repeat.

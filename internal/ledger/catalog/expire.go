@@ -18,9 +18,9 @@ func (w *sweep) expire(r *object.Record) bool {
 	newest, isAlone := w.newestOf(r)
 	if !w.hasExpired(lastPublishMs(newest)) || w.isCarried(newest) {
 		if next, hasPassed := w.replacementOf(r.Name, r.Version, w.Policy.ExpiryMs); hasPassed && !next.IsDeletion {
-			return w.eraseBefore(r.Name, min(r.Version+1, newest.Version))
+			return w.eraseOlder(r.Name, min(r.Version+1, newest.Version))
 		}
-		return r.Deleted && !w.followsErasedPublish(r) || w.eraseBefore(r.Name, r.Version)
+		return r.Deleted && !w.followsErasedPublish(r) || w.eraseOlder(r.Name, r.Version)
 	}
 	if !isAlone && !w.eraseBefore(r.Name, newest.Version) {
 		return false

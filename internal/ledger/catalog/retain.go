@@ -28,13 +28,17 @@ func (w *sweep) newestOf(r *object.Record) (_ *object.Record, isAlone bool) {
 	return &newest, false
 }
 
-// nthWithBytes finds a name's nth newest version, not counting deletions.
+// nthWithBytes finds a name's nth newest version, not counting deletions. From Format7 it counts a repeat and its original as one.
 func (w *sweep) nthWithBytes(name object.Name, n int) (found object.Record, exists bool) {
+	isCounted := map[object.Version]bool{}
 	descend(&w.View, name, anyVersion, func(version object.Version, row []byte) bool {
 		w.stepsLeft--
-		if r, _ := recordOf(&w.View, version, row); !r.Deleted {
+		if r, _ := recordOf(&w.View, version, row); !r.Deleted && !isCounted[r.Original()] {
 			found = r
 			n--
+			if w.Format >= Format7 && r.Original() != r.Version {
+				isCounted[r.Original()] = true
+			}
 		}
 		return n > 0
 	})
@@ -62,6 +66,14 @@ func (w *sweep) eraseBefore(name object.Name, below object.Version) (isDone bool
 	return isDone
 }
 
+// eraseOlder is eraseBefore for a name that keeps some versions. From Format7 those keep all their numbers.
+func (w *sweep) eraseOlder(name object.Name, below object.Version) (isDone bool) {
+	if w.Format >= Format7 {
+		below = firstNumberFrom(&w.View, name, below)
+	}
+	return w.eraseBefore(name, below)
+}
+
 // age follows a publish or a deletion by the days for which the rule keeps what it replaced.
 func (w *sweep) age(r *object.Record) bool {
 	if w.hasPassed(r.ElapsedMs, w.Policy.KeepMs) {
@@ -74,7 +86,7 @@ func (w *sweep) age(r *object.Record) bool {
 func (w *sweep) prune(r *object.Record) bool {
 	newest, _ := w.newestOf(r)
 	if w.Policy.hasRule() {
-		if below := w.oldestKept(newest); below != 0 && !w.eraseBefore(r.Name, below) {
+		if below := w.oldestKept(newest); below != 0 && !w.eraseOlder(r.Name, below) {
 			return false
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -151,9 +150,7 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 			upload := api.Upload{Name: b.nameOf(f.key), Size: int64(len(f.bytes)), Body: bytes.NewReader(f.bytes), Staged: true}
 			upload.ContentType = f.headers.contentType
 			upload.Meta = f.headers.meta
-			if strings.HasSuffix(f.key, ".wasm") {
-				upload.Tags = object.ModuleTags
-			}
+			upload.Unvetted = true
 			record, err := b.Publisher.Publish(ctx, upload)
 			f.version = record.Version
 			return err

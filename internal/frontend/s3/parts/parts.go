@@ -85,14 +85,17 @@ type Part struct {
 
 // A Source is the version that a part was copied from. It is zero for a part that was sent.
 type Source struct {
+	// These are as in that version's record.
 	DateUnixMs int64
+	Root       object.Hash
+	Size       int64
+	IsUnvetted bool
+	// Offset is where in it the part begins.
+	Offset int64
 	// The rest is set only if that version was asked for as its name's newest.
-	Name    object.Name
-	Version object.Version
-	// Previous and Size are as in that version's record, and Offset is where in it the part begins.
+	Name     object.Name
+	Version  object.Version
 	Previous object.Version
-	Size     int64
-	Offset   int64
 }
 
 type upload struct {
