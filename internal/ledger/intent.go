@@ -29,6 +29,10 @@ func (i Intent) Provenance() Provenance {
 // SignIntent gives the signed form of an intent. It fails on an ordinary box.
 func (e *Evidence) SignIntent(r object.Record, t Ticket) ([]byte, error) {
 	uploadedMs := cmp.Or(r.PublishedUnixMs, e.calendar.Now().UnixMilli())
+	var partOf object.Slot
+	if r.Name.IsPart() {
+		partOf.Staging = r.Slot.Staging
+	}
 	body := wire.Encode(Intent{Ticket: t, UploadedUnixMs: uploadedMs, Record: object.Record{
 		Name:        r.Name,
 		Version:     r.Version,
@@ -40,6 +44,7 @@ func (e *Evidence) SignIntent(r object.Record, t Ticket) ([]byte, error) {
 		Parts:       r.Parts,
 		Meta:        r.Meta,
 		Tags:        r.Tags,
+		Slot:        partOf,
 		Unvetted:    r.IsUnvetted(),
 	}})
 	if len(body) > maxCommandBytes {

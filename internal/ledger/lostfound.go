@@ -118,11 +118,11 @@ func (d *desk) vetOrphans(holder roster.Member, orphans []Orphan) (adoptions []c
 			if disputed[r.Upload] {
 				folder = unsignedFolder(holder) // only the holder says that it was not erased
 			}
-			r.Name = lostFoundName(folder, r.Name, intent.Provenance())
+			r.Name = lostFoundName(folder, r.Name, intent.Provenance(), r.Slot.Staging)
 			uploads = append(uploads, intent.Provenance())
 			records = append(records, r)
 		} else if u := o.Unsigned; u != nil && mayTakeWord(u.Size) {
-			name := lostFoundName(unsignedFolder(holder), u.Name, Provenance{Upload: u.AdoptedAs(), Version: u.Position})
+			name := lostFoundName(unsignedFolder(holder), u.Name, Provenance{Upload: u.AdoptedAs(), Version: u.Position}, "")
 			uploads = append(uploads, Provenance{Upload: u.Upload})
 			records = append(records, object.Record{Name: name, Upload: u.AdoptedAs(), Size: u.Size, Root: u.Root, MD5: u.MD5})
 		}
@@ -183,11 +183,11 @@ func unsignedFolder(holder roster.Member) string {
 }
 
 // lostFoundName is that of an upload which was meant for a name.
-func lostFoundName(folder string, meant object.Name, p Provenance) object.Name {
+func lostFoundName(folder string, meant object.Name, p Provenance, partOf object.StagingID) object.Name {
 	meant = object.Name(strings.TrimPrefix(string(meant.WithoutQuery()), object.LostFound+"/"))
 	if object.CheckStoredName(meant) != nil {
 		meant = ""
 	}
 	meant = meant.Printable()
-	return object.LostFoundName(folder+string(cmp.Or(meant, "-/unnamed")), p.place().Position, p.Upload)
+	return object.LostFoundName(folder+string(cmp.Or(meant, "-/unnamed")), p.place().Position, p.Upload, partOf)
 }

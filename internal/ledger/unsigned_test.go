@@ -14,7 +14,7 @@ func TestAnOrdinaryBoxsWordIsTakenInAnUpgradedNetworkForAQuarterOfItsDisk(t *tes
 	s.do(catalog.Command{Op: catalog.OpEnrol, Member: holder})
 	s.do(catalog.BeginFormat(catalog.Format4, 1))
 	l := &desk{catalog: s.Catalog, view: &View{catalog: s.Catalog}}
-	name := lostFoundName(unsignedFolder(holder), "", Provenance{})
+	name := lostFoundName(unsignedFolder(holder), "", Provenance{}, "")
 	adopted := s.do(catalog.Command{Op: catalog.OpAdopt, Until: 1, Record: object.Record{Name: name, Upload: object.UploadID{1}, Size: 60}})
 
 	mayTake := l.allowUnsigned(holder)

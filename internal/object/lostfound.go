@@ -27,9 +27,13 @@ func CheckOwnBucket(bucket string) error {
 
 // LostFoundName is "lost+found/PATH@POSITION-ID": what an upload was meant for, how far its
 // publisher's ledger had got, and the end of its id. The position does not order a name's uploads.
-func LostFoundName(path string, position Version, upload UploadID) Name {
+// A part's ends in ".of-STAGING" if that is known, so that no two uploads' parts are joined.
+func LostFoundName(path string, position Version, upload UploadID, partOf StagingID) Name {
 	const idBytes = 4
 	name := fmt.Sprintf("%s/%s@%d-%x", LostFound, path, position, upload[len(upload)-idBytes:])
+	if partOf != "" {
+		name += ".of-" + string(partOf[:min(len(partOf), 2*idBytes)])
+	}
 	if upload.IsEncoded() {
 		name += ".compressed"
 	}

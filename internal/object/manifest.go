@@ -26,7 +26,13 @@ const (
 type Part struct {
 	Version Version
 	Size    int64
+	// Root says which bytes are meant, since voters that were put back from images may give a number
+	// again. A Manifest needs none, and nor did the notes of release 0.4.0 have any.
+	Root Hash
 }
+
+// PartOf names a staged version as a Part.
+func PartOf(file *Record) Part { return Part{Version: file.Version, Size: file.Size, Root: file.Root} }
 
 // A Manifest lists a large version's parts, in order. Each is written as two varints: how its
 // version and its size differ from the last one's. That is about two bytes a part.

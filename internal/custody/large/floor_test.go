@@ -7,6 +7,7 @@ import (
 	"io"
 	"testing"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -51,4 +52,40 @@ func TestAPartThatHasLostACopyIsSavedAgainBeforeTheCommit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A renumbered is a network that has given every part's number to other bytes of the same name and size.
+type renumbered struct{ withParts }
+
+func (n renumbered) Lookup(v object.Version) (object.Record, bool) {
+	file, _ := n.withParts.Lookup(v)
+	file.Root = object.Sum([]byte("another upload's"))
+	return file, true
+}
+
+func TestAPartWhoseNumberNowHasOtherBytesIsNotJoined(t *testing.T) {
+	scenario(t, func(n *network, p *Publisher) {
+		s, err := p.openFor(t.Context(), &api.Upload{Name: "films/match"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Abandon()
+		parts, err := s.Save(t.Context(), 1, testSizes.part, bytes.NewReader(noise(testSizes.part)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.cfg.Ledger = renumbered{withParts{n}}
+		n.expectRefusal(s.Join(t.Context(), new(api.Upload), parts), object.NotNow)
+		n.expectRefusal(s.Copy(t.Context(), parts[0], io.Discard), object.NotNow)
+	})
+}
+
+func TestALargeCopyKeepsItsSourcesRootHoweverItIsCut(t *testing.T) {
+	scenario(t, func(_ *network, p *Publisher) {
+		source := object.Record{Name: "films/match", Size: testSizes.version, Root: object.Sum([]byte("of other parts"))}
+		rec, err := p.Publish(t.Context(), api.CopyOf(&source, bytes.NewReader(noise(source.Size))))
+		if err != nil || rec.Root != source.Root {
+			t.Errorf("the copy has the root %x, and %v", rec.Root, err)
+		}
+	})
 }

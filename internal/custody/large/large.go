@@ -124,7 +124,7 @@ func (p *Publisher) publishUnsized(ctx context.Context, u api.Upload) (object.Re
 	if err != nil {
 		return object.Record{}, partError(err)
 	}
-	return s.finish(ctx, u, from, soFar, []object.Part{{Version: rec.Version, Size: rec.Size}})
+	return s.finish(ctx, u, from, soFar, []object.Part{object.PartOf(&rec)})
 }
 
 // openFor opens the staging of one request.

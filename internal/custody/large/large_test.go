@@ -84,6 +84,7 @@ func (n *network) Publish(ctx context.Context, u api.Upload) (object.Record, err
 			return rec, err
 		}
 		rec.Size = int64(len(data))
+		rec.Root = hashesOf(data).Root()
 	}
 	if _, isOpen := n.Staging("", u.Slot.Staging); !isOpen && u.Slot.Staging != "" {
 		return rec, object.ErrNoStaging

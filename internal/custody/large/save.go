@@ -128,7 +128,7 @@ func (s *staging) tryPart(ctx context.Context, part *save) (mayPass bool, _ erro
 		canRepeat := part.buffer != nil || !part.bytes.isBegun
 		return canRepeat && object.AsRefusal(err).Reason == object.NotNow, err
 	}
-	part.part = object.Part{Version: rec.Version, Size: rec.Size}
+	part.part = object.PartOf(&rec)
 	return false, nil
 }
 

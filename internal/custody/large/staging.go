@@ -146,10 +146,11 @@ func (s *staging) Copy(ctx context.Context, part object.Part, to io.Writer) erro
 	return s.cfg.Pull(ctx, file, to)
 }
 
-// recordOf checks the name, since a restore from images may have given the number to another file.
+// recordOf checks the name and the hash, since a restore from images may have given the number to another file.
 func (s *staging) recordOf(ctx context.Context, part object.Part) (object.Record, error) {
 	file, _ := s.cfg.Ledger.Lookup(part.Version)
-	if file.Name.IsPart() && file.Name.Whole() == s.terms.Name && file.Size == part.Size {
+	hasItsBytes := file.Size == part.Size && file.Root == cmp.Or(part.Root, file.Root)
+	if file.Name.IsPart() && file.Name.Whole() == s.terms.Name && hasItsBytes {
 		return file, nil
 	}
 	if isOpen, err := s.isOpen(ctx); !isOpen {

@@ -4,9 +4,9 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// An upload of unknown fate may have thousands of parts. Each unbroken run of them becomes one
-// version in object.LostFound, named for the place at which it begins. That is a link with a
-// manifest, and no record of its own.
+// In Format6, each unbroken run of an upload's parts of unknown fate becomes one version in
+// object.LostFound, named for the place at which it begins. That is a link with a manifest, and no
+// record of its own. A part that is adopted later may lie inside a run, so Format7 makes none.
 
 // joinInLostFound comes before a staging in doubt gives up its members.
 func (s *step) joinInLostFound(k stagingKey) {
@@ -50,7 +50,7 @@ func isNextPart(last, part *object.Record) bool {
 func (s *step) linkRun(run []object.Record) {
 	first := &run[0]
 	link := object.Record{
-		Name:            object.LostFoundName(string(first.Name.Printable()), first.Version, first.Upload),
+		Name:            object.LostFoundName(string(first.Name.Printable()), first.Version, first.Upload, ""),
 		Root:            object.RootOfParts(run),
 		Parts:           len(run), // so that no S3 tool expects an MD5
 		PublishedUnixMs: first.PublishedUnixMs,

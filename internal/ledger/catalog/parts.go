@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -15,12 +17,14 @@ func (s *step) checkParts(r *object.Record) object.Reason {
 		return object.Malformed
 	}
 	isListed := map[object.Version]bool{}
+	own, hasSlot := s.slotOf(r)
+	mustHold := s.Format >= Format7 && hasSlot && !r.Staged // a staged version's slot is in a deploy
 	var size int64
 	for _, part := range r.Manifest.Parts() {
 		file := s.recordRow(part.Version)
 		references, _ := get[int](&s.View, staged, nameKey(file.Name, part.Version))
 		isItsPart := file.Name.IsPart() && file.Name.Whole() == r.Name && file.Size == part.Size
-		if !isItsPart || references != 1 || isListed[part.Version] {
+		if !isItsPart || references != 1 || isListed[part.Version] || mustHold && !s.holdsPart(own, &file) {
 			return object.NotFound
 		}
 		isListed[part.Version] = true
@@ -30,6 +34,14 @@ func (s *step) checkParts(r *object.Record) object.Reason {
 		return object.Malformed
 	}
 	return 0
+}
+
+// holdsPart reports whether a staging has a part, whose label begins with its place.
+func (s *step) holdsPart(k stagingKey, part *object.Record) bool {
+	place, _ := part.Name.Place()
+	return slices.ContainsFunc(firstRows(&s.View, stagings, k.members()+place.String(), "", anyCount), func(row keyedRow) bool {
+		return decode[object.Version](row.value) == part.Version
+	})
 }
 
 // claimParts follows the storing of a record.

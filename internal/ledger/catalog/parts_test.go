@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -255,4 +256,42 @@ func TestAnOriginsLargeVersionIsTakenThoughOneEntryCannotMakeWayForIt(t *testing
 	if used := s.Usage("app").Bytes; used > pages*leastPulledBytes || used < parts*filmPartBytes {
 		t.Errorf("the bucket uses %d bytes", used)
 	}
+}
+
+func TestALargeVersionCannotTakeAPartOfAnotherUploadOfItsName(t *testing.T) {
+	s := newSiteOf(t, Format7)
+	other := s.beginFilm("match", nil).add(2)
+	f := s.beginFilm("match", nil).add(2)
+	f.answers(f.commit(OpPublish, []object.Part{f.parts[0], other.parts[1]}), object.NotFound)
+	f.publish()
+	other.publish()
+}
+
+func TestEachPartOfUnknownFateIsListedAloneAndNamesItsUpload(t *testing.T) {
+	const parts = sweepSteps + 3
+	s := newSiteOf(t, Format7)
+	films := []*film{s.beginFilm("match", nil).add(parts), s.beginFilm("match", nil).add(2)}
+	s.order(Command{Op: OpLead})
+	s.wait(25 * time.Hour)
+	s.sweepAll()
+	found := s.List(object.LostFound+"/", "", anyCount)
+	for _, f := range films {
+		var listed []object.Part
+		for _, rec := range found {
+			place := object.PartPlace{Offset: int64(len(listed)) * filmPartBytes}
+			isNext := strings.HasPrefix(rec.Name.Key(), "app/match.part-"+place.String()+"@")
+			if isNext && strings.HasSuffix(rec.Name.Key(), ".of-"+string(f.record.Slot.Staging[:8])) {
+				listed = append(listed, object.Part{Version: rec.Stored, Size: rec.Size})
+			}
+		}
+		if !slices.Equal(listed, f.parts) {
+			t.Errorf("lost+found lists %d of an upload's %d parts, or the wrong ones", len(listed), len(f.parts))
+		}
+	}
+	same(t, "the bytes in the bucket's quota", s.Usage("app").Bytes, 0)
+	for _, rec := range found {
+		s.answers(s.order(Command{Op: OpErase, Record: rec}), 0)
+	}
+	s.countsBytes(0)
+	s.hasNoStagingRows()
 }

@@ -57,6 +57,8 @@ func (k stagingKey) bucket() string {
 	return bucket
 }
 
+func (k stagingKey) id() object.StagingID { return object.StagingID(k[len(k.bucket())+1 : len(k)-1]) }
+
 func stagingAt(v *tables.View, k stagingKey) (object.Staging, bool) {
 	return get[object.Staging](v, stagings, openPrefix+string(k))
 }
@@ -199,7 +201,7 @@ func (s *step) endStaging(k stagingKey, f fate) {
 
 // clearMembers gives up members of an ended staging, from a label on, and returns the steps that are left.
 func (s *step) clearMembers(k stagingKey, f fate, from string, steps int) int {
-	if f == lostFound && from == "" {
+	if f == lostFound && from == "" && s.Format < Format7 {
 		s.joinInLostFound(k)
 	}
 	rows := firstRows(&s.View, stagings, k.members(), from, steps+1)
@@ -214,8 +216,12 @@ func (s *step) clearMembers(k stagingKey, f fate, from string, steps int) int {
 		if !exists || f == unreferenced {
 			continue
 		}
-		if references, _ := get[int](&s.View, staged, nameKey(r.Name, r.Version)); f == lostFound && references == 1 && !r.Name.IsPart() {
-			s.linkInLostFound(r)
+		switch references, _ := get[int](&s.View, staged, nameKey(r.Name, r.Version)); {
+		case f != lostFound || references != 1:
+		case !r.Name.IsPart():
+			s.linkInLostFound(r, "")
+		case s.Format >= Format7 && r.Origin == nil:
+			s.linkInLostFound(r, k.id())
 		}
 		s.unrefer(r.Name, r.Version)
 	}

@@ -17,7 +17,7 @@ func (s *step) linkUnclaimed() {
 	for _, v := range unclaimed {
 		file, _ := get[object.Record](&s.View, records, numberKey(v))
 		if !file.Upload.IsEncoded() {
-			s.linkInLostFound(file)
+			s.linkInLostFound(file, "")
 		}
 	}
 }
@@ -28,14 +28,18 @@ func (s *step) endUnclaimed(name object.Name, v object.Version) {
 	file, _ := get[object.Record](&s.View, records, numberKey(v))
 	isInDoubt := s.Format >= Format6 && v < s.HistorySpan.From
 	if isInDoubt && isStaged && references == 0 && !file.Upload.IsEncoded() && name.Key() != object.AnswersKey {
-		s.linkInLostFound(file)
+		s.linkInLostFound(file, "")
 	}
 	s.discard(name, v)
 }
 
-func (s *step) linkInLostFound(file object.Record) {
+// linkInLostFound gives a file a name there. partOf is set for a part of a large version.
+func (s *step) linkInLostFound(file object.Record, partOf object.StagingID) {
 	link := s.linkTo(file, Command{Record: file})
-	link.Name = object.LostFoundName(string(file.Name), file.Version, file.Upload)
+	if partOf != "" {
+		link.Name = link.Name.Printable()
+	}
+	link.Name = object.LostFoundName(string(link.Name), file.Version, file.Upload, partOf)
 	link.Encoded = object.Encoded{}
 	s.link(link, object.Record{}, object.Record{})
 	s.chargeToLostFound(file)
