@@ -53,8 +53,8 @@ type Query struct {
 	// RestsOn are those that an origin's reader has. It goes by the box's own catalogue, so an
 	// excerpt counts only if they are unchanged.
 	RestsOn []object.Name
-	// OnePartOfMany is set if the client may put this answer together with others, and can't be relied on to check that they
-	// are of one version. An older version then stands in for all of the newest, or for none of it. For a large version none does.
+	// OnePartOfMany is set if the client may want the rest of whichever version it gets. An older
+	// version then stands in for all of the newest, or for none of it.
 	OnePartOfMany bool
 	// Peek asks what a read would answer without reading: it fetches nothing, and is not demand.
 	Peek bool

@@ -2,10 +2,50 @@ package s3
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/httpd/byterange"
 	"harborline.example/tidewater/internal/object"
 )
+
+// downloadTools are in the User-Agent of programs that fetch one file by many ranges.
+var downloadTools = []string{"aws-cli/", "aws-sdk-", "Boto", "rclone/", "MinIO"}
+
+// boundDownload says which versions will do for one request of a download, in which stock tools ask for the size and then for ranges.
+func (c *call) boundDownload(q *api.Query) {
+	h := c.r.Header
+	revalidates := h.Get("If-None-Match") != "" || h.Get("If-Modified-Since") != "" // and so has a whole version already
+	switch {
+	case !c.isPinned() && c.asksForLaterRange():
+		q.MinPosition = c.Catalog.Position() // so nothing stands in, since the other ranges may be of the newest
+	case q.Version == 0 && !c.pinsNewest():
+		q.OnePartOfMany = !revalidates && (q.Peek || h.Get("Range") != "")
+	}
+}
+
+// pinsNewest reports whether a read names the ETag of its name's newest version.
+func (c *call) pinsNewest() bool {
+	if !c.isPinned() || c.namesVersion() {
+		return false
+	}
+	newest, _ := c.Catalog.Newest(c.name)
+	tag := etag(newest.MD5, newest.Parts)
+	return listsETag(c.r.Header.Get("If-Match"), tag) || c.r.Header.Get("If-Range") == tag
+}
+
+// isPinned reports whether a read says which version it wants a part of.
+func (c *call) isPinned() bool {
+	ifMatch := c.r.Header.Get("If-Match")
+	return ifMatch != "" && ifMatch != "*" || c.r.Header.Get("If-Range") != "" || c.namesVersion()
+}
+
+// asksForLaterRange reports whether a read is for a range that, in some version, is not the first.
+func (c *call) asksForLaterRange() bool {
+	span, outcome := byterange.Select(c.r.Header.Get("Range"), object.MaxVersionBytes)
+	return outcome == byterange.Partial && span.Offset > 0
+}
 
 // refuseUnpinnedRange ends a download in parts that a publish may have overtaken. Some tools send nothing that ties a part to the
 // version which they began, so such a request is also a new reader's. No memory or clock at the box could tell the two apart.
@@ -28,9 +68,8 @@ func (c *call) refuseUnpinnedRange(answer *api.Answer) error {
 
 // isUnpinnedLaterRange reports whether a tool asks for a part other than the first, and doesn't say of which version.
 func (c *call) isUnpinnedLaterRange(served *object.Record) bool {
-	ifMatch := c.r.Header.Get("If-Match")
-	isPinned := ifMatch != "" && ifMatch != "*" || c.r.Header.Get("If-Range") != "" || c.namesVersion()
-	if isPinned || !c.signedInHeader {
+	isTool := c.signedInHeader || slices.ContainsFunc(downloadTools, func(tool string) bool { return strings.Contains(c.r.UserAgent(), tool) })
+	if c.isPinned() || !isTool {
 		return false
 	}
 	status, span := c.decide("", served)

@@ -43,9 +43,7 @@ func (c *call) getObject() (err error) {
 		_, span := c.decide("", &rec)
 		return span
 	}
-	// Stock tools ask for the size, and then for ranges, many with no If-Match. One that revalidates has a whole version already.
-	revalidates := c.r.Header.Get("If-None-Match") != "" || c.r.Header.Get("If-Modified-Since") != ""
-	q.OnePartOfMany = !revalidates && (head || c.r.Header.Get("Range") != "")
+	c.boundDownload(&q)
 	reply.Speculative(c.w, &q, c.Catalog.Position())
 	answer, err := c.openForClient(q)
 	if !head && api.AsOutdated(err) == nil {
@@ -69,6 +67,9 @@ func (c *call) getObject() (err error) {
 	status, span := c.decide("", rec)
 	switch status {
 	case http.StatusPreconditionFailed:
+		if answer.Stale && c.r.Header.Get("If-Match") != "" && c.pinsNewest() {
+			return object.Refuse(object.NotNow, "the version of %s that If-Match names is out of this box's reach; try again, or try another box", c.name)
+		}
 		return errPrecondition()
 	case http.StatusRequestedRangeNotSatisfiable:
 		c.w.Header().Set("Content-Range", byterange.ContentRange(span, rec.Size))
@@ -112,7 +113,7 @@ func (c *call) openForClient(q api.Query) (answer api.Answer, err error) {
 	}
 	refusal := c.checkResolved(answer.Record.Version)
 	if refusal == nil && err == nil {
-		refusal = c.refuseUnpinnedRange(&answer)
+		refusal = cmp.Or(c.refuseUnpinnedRange(&answer), c.followDownload(&answer))
 	}
 	if refusal != nil {
 		return discard(answer, refusal)

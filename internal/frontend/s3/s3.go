@@ -48,13 +48,14 @@ type Config struct {
 type Frontend struct {
 	cfg Config
 	// repeating has a token for each version that a deletion is publishing again.
-	repeating chan struct{}
+	repeating   chan struct{}
+	staleStarts *staleStarts
 }
 
 // New makes a Frontend.
 func New(cfg Config) *Frontend {
 	cfg.Writes = cmp.Or(cfg.Writes, writes.New(cfg.Catalog))
-	return &Frontend{cfg: cfg, repeating: make(chan struct{}, maxRepeating)}
+	return &Frontend{cfg: cfg, repeating: make(chan struct{}, maxRepeating), staleStarts: newStaleStarts()}
 }
 
 // A call is one request on its way through the frontend.
@@ -69,8 +70,9 @@ type call struct {
 	id string
 	// turn is set for a request that may change its object.
 	turn *writes.Turn
-	// repeating is the Frontend's.
-	repeating chan struct{}
+	// These are the Frontend's.
+	repeating   chan struct{}
+	staleStarts *staleStarts
 
 	bucket string      // empty at the root
 	name   object.Name // empty at the root or a bucket
@@ -96,6 +98,7 @@ type call struct {
 func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c := &call{Config: fe.cfg, w: w, r: r, ctx: r.Context(), began: time.Now(), id: fmt.Sprintf("%016X", rand.Uint64())}
 	c.repeating = fe.repeating
+	c.staleStarts = fe.staleStarts
 	w.Header().Set("X-Amz-Request-Id", c.id)
 	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
 	if err := c.serveByOneView(); err != nil {
