@@ -17,6 +17,11 @@ type Stager interface {
 	// Hold takes up a staging for a version of a name. It need not be open yet. While it is, its
 	// lease is renewed, until Abandon. If the box is away for nearly as long as that, it ends.
 	Hold(name object.Name, id object.StagingID, lease time.Duration) Staging
+	// HasEnded reports whether a staging that was once opened is no longer, on the ledger's latest word.
+	HasEnded(ctx context.Context, name object.Name, id object.StagingID) bool
+	// Abort ends a staging for the context's caller, and reports whether it was open. It fails unless
+	// the ledger, at its latest, would take that caller's order.
+	Abort(ctx context.Context, name object.Name, id object.StagingID) (wasOpen bool, _ error)
 }
 
 // A Staging has the parts of a large version on its way in.

@@ -20,6 +20,19 @@ func (w *Writer) OpenStaging(ctx context.Context, st object.Staging) error {
 	return w.submit(ctx, catalog.Command{Op: catalog.OpOpenStaging, Key: st.Name.Bucket(), Staging: &st})
 }
 
+// RenewStaging renews a staging's lease. It refuses with NotFound if that has ended.
+func (w *Writer) RenewStaging(ctx context.Context, st object.Staging) error {
+	if w.view.Format() < catalog.Format7 { // which would open it again
+		if err := w.freshness.CatchUp(ctx); err != nil {
+			return err
+		}
+		if _, isOpen := w.view.Staging(st.Name.Bucket(), st.ID); !isOpen {
+			return object.ErrNoStaging
+		}
+	}
+	return w.submit(ctx, catalog.Command{Op: catalog.OpOpenStaging, Key: st.Name.Bucket(), Staging: &st, Condition: object.Condition{Present: true}})
+}
+
 // AbortStaging ends a staging, and erases the members that nothing else refers to. It refuses with NotFound if that is not open.
 func (w *Writer) AbortStaging(ctx context.Context, bucket string, id object.StagingID) error {
 	if err := id.Check(); err != nil {
@@ -53,6 +66,8 @@ func (view *View) WasCompleted(name object.Name, uploadID string, since object.V
 // explainOpening puts the refusal of an OpOpenStaging into words.
 func explainOpening(bucket string, reason object.Reason) error {
 	switch reason {
+	case object.NotFound:
+		return object.ErrNoStaging
 	case object.NoRoom:
 		return object.Refuse(reason, "bucket %s has too many unfinished uploads; complete some, or give them up", bucket)
 	case object.NotNow:

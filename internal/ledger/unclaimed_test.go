@@ -20,7 +20,7 @@ func TestAFileWhoseReleaseARecoveryMayHaveGivenUpIsInLostAndFoundUntilItIsErased
 		n.settle(3)
 
 		l := n.at(box)
-		link, _ := l.Newest(object.LostFoundName("maps/tile", file.Version, file.Upload))
+		link, _ := l.Newest(object.LostFoundName("maps/tile", file.Version, file.Upload, ""))
 		if link.Stored != file.Version {
 			n.Fatalf("for version %d, lost+found has %+v", file.Version, link)
 		}
@@ -46,7 +46,7 @@ func TestACallsSavedAnswerIsNotPutInLostAndFoundByARecovery(t *testing.T) {
 		n.start(n.all...)
 		n.settle(3)
 
-		_, isFound := n.at(box).Newest(object.LostFoundName(string(answers.Name), answers.Version, answers.Upload))
+		_, isFound := n.at(box).Newest(object.LostFoundName(string(answers.Name), answers.Version, answers.Upload, ""))
 		_, isKept := n.at(box).Lookup(answers.Version)
 		if isFound || !isKept {
 			n.Errorf("it is in lost+found: %t, and kept: %t", isFound, isKept)

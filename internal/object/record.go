@@ -64,6 +64,8 @@ type Record struct {
 	Unvetted bool `cbor:"220,keyasint,omitempty"`
 	// Staged marks a version that is not its name's to read: a file that waits for a release, or a compressed variant.
 	Staged bool `cbor:"21,keyasint,omitempty"`
+	// StagedBy is the ID of the token that staged a deploy's file. The ledger sets it, from its format 7.
+	StagedBy string `cbor:"221,keyasint,omitempty"`
 	// Slot is set only in an entry. A staged version joins that staging, and any other completes it.
 	Slot Slot `cbor:"114,keyasint,omitzero"`
 	// Stored is the staged version that has the bytes, if this record is a release's link to it.

@@ -74,7 +74,7 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	}
 	proof := api.Proof{RawQuery: r.URL.RawQuery, Authorization: r.Header.Get("Authorization")}
 	admit := func() error {
-		return cmp.Or(api.ConfirmHost(r.Context(), s.Catalog, r.Host, name.Bucket()), s.Gate.Admit(name, proof))
+		return cmp.Or(api.ConfirmHost(r.Context(), s.Catalog, r.Host, name.Bucket()), s.Gate.AdmitOnceHeard(r.Context(), name, proof))
 	}
 	if err := admit(); err != nil {
 		return err

@@ -128,6 +128,9 @@ func (s *Services) serveStderr(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
+	if err := s.Gate.AwaitToken(r.Context(), r.Header.Get("Authorization")); err != nil {
+		return err
+	}
 	grant, err := s.Keyring.Authenticate(r.Context(), r.Header.Get("Authorization"))
 	if err != nil {
 		return err

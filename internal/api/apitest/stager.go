@@ -17,6 +17,14 @@ func (OnlyFiles) FileBytes() int64 { return object.MaxBytes }
 // Hold implements api.Stager.
 func (OnlyFiles) Hold(object.Name, object.StagingID, time.Duration) api.Staging { return OnlyFiles{} }
 
+// HasEnded implements api.Stager.
+func (OnlyFiles) HasEnded(context.Context, object.Name, object.StagingID) bool { return true }
+
+// Abort implements api.Stager.
+func (OnlyFiles) Abort(context.Context, object.Name, object.StagingID) (bool, error) {
+	return false, nil
+}
+
 // Open implements api.Staging.
 func (OnlyFiles) Open(context.Context) error {
 	return object.Refuse(object.TooLarge, "a version must fit one file")

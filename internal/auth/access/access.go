@@ -40,6 +40,8 @@ type Grant struct {
 	Revoked bool       `cbor:"6,keyasint,omitempty" json:"revoked,omitempty"`
 	// ExpiresUnixMs is zero for a token that lasts until it is revoked.
 	ExpiresUnixMs int64 `cbor:"7,keyasint,omitempty" json:"expires_unix_ms,omitempty"`
+	// Maker is the ID of the token whose revocation ends this one too, if there is any.
+	Maker string `cbor:"8,keyasint,omitempty" json:"maker,omitempty"`
 }
 
 // The limits keep a grant small, since every box stores it.

@@ -121,3 +121,82 @@ func TestATokenIsRefusedOnceItHasOrMayHaveExpired(t *testing.T) {
 	box.Pass(time.Hour)
 	judged(object.Unauthenticated)
 }
+
+// madeBy makes a token with another, as the admin port does.
+func madeBy(t *testing.T, k *access.Keyring, maker access.Keys, role access.Role) access.Keys {
+	t.Helper()
+	grant, err := k.Bearer("Bearer " + maker.Token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return create(t, k, access.Grant{Role: role, Maker: "one that the client chose"}.Within(grant))
+}
+
+func revokeBy(t *testing.T, k *access.Keyring, by, token access.Keys) error {
+	if err := k.Spare(t.Context(), by.AccessKey, token.AccessKey); err != nil {
+		return err
+	}
+	return k.Revoke(t.Context(), token.AccessKey)
+}
+
+func expectLive(t *testing.T, k *access.Keyring, want bool, tokens ...access.Keys) {
+	t.Helper()
+	for i, keys := range tokens {
+		bearer, s3 := works(k, keys)
+		signsLinks := !k.Revoked(keys.AccessKey)
+		if bearer != want || s3 != want || signsLinks != want || k.HasEnded(keys.AccessKey) == want {
+			t.Errorf("token %d: bearer works %v, S3 works %v, links work %v, want %v", i, bearer, s3, signsLinks, want)
+		}
+	}
+}
+
+func TestARevocationEndsEveryTokenThatCameFromItsToken(t *testing.T) {
+	k := access.New(apitest.New(), []byte(secret))
+	root := access.Root([]byte(secret))
+	leaked := madeBy(t, k, root, access.Admin)
+	child := madeBy(t, k, leaked, access.Admin)
+	grandchild := madeBy(t, k, child, access.Publisher)
+	sibling := madeBy(t, k, root, access.Publisher)
+	if err := revokeBy(t, k, root, leaked); err != nil {
+		t.Fatal(err)
+	}
+	expectLive(t, k, false, leaked, child, grandchild)
+	expectLive(t, k, true, root, sibling)
+}
+
+func TestOnlyTheTokenThatOrdersItsMakersRevocationOutlastsIt(t *testing.T) {
+	k := access.New(apitest.New(), []byte(secret))
+	root := access.Root([]byte(secret))
+	successor := madeBy(t, k, root, access.Admin)
+	successorsOwn := madeBy(t, k, successor, access.Publisher)
+	thiefs := madeBy(t, k, root, access.Admin)
+	if revokeBy(t, k, root, root) == nil {
+		t.Fatal("the first token ended itself, and every other admin's with it")
+	}
+	if err := revokeBy(t, k, successor, root); err != nil {
+		t.Fatal(err)
+	}
+	expectLive(t, k, false, root, thiefs)
+	expectLive(t, k, true, successor, successorsOwn)
+	if revokeBy(t, k, successor, successor) == nil {
+		t.Error("the last admin token was revoked")
+	}
+}
+
+func TestALineOfTokensIsNeverTooLongToBeEnded(t *testing.T) {
+	k := access.New(apitest.New(), []byte(secret))
+	root := access.Root([]byte(secret))
+	first := madeBy(t, k, root, access.Admin)
+	last := first
+	for range 100 {
+		next, err := k.Create(t.Context(), access.Grant{Role: access.Admin, Maker: last.AccessKey})
+		if err != nil {
+			break
+		}
+		last = next
+	}
+	if err := revokeBy(t, k, root, first); err != nil {
+		t.Fatal(err)
+	}
+	expectLive(t, k, false, last)
+}

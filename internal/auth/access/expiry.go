@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -65,8 +66,9 @@ func (k *Keyring) checkLive(g Grant) error {
 	return nil
 }
 
-// Within gives a grant that does not outlast another, such as its maker's. Otherwise an admin's expiry would end nothing.
+// Within gives a grant that does not outlast another, such as its maker's. Otherwise an admin's expiry or revocation would end nothing.
 func (g Grant) Within(maker Grant) Grant {
+	g.Maker = cmp.Or(maker.ID, g.Maker)
 	if maker.ExpiresUnixMs != 0 && (g.ExpiresUnixMs == 0 || g.ExpiresUnixMs > maker.ExpiresUnixMs) {
 		g.ExpiresUnixMs = maker.ExpiresUnixMs
 	}

@@ -120,9 +120,12 @@ func IDIn(authorization string) string {
 }
 
 // Revoked reports whether this box has heard that a token was revoked. It may not have heard of the token at all.
-func (k *Keyring) Revoked(id string) bool {
-	value, _ := k.settings.Setting(settingPrefix + id)
-	return IsRevocation(value)
+func (k *Keyring) Revoked(id string) bool { return k.stored(id).WithMakers(k.stored).Revoked }
+
+// HasEnded reports whether this box is sure that a token was revoked, or has expired.
+func (k *Keyring) HasEnded(id string) bool {
+	err := k.checkLive(k.stored(id).WithMakers(k.stored))
+	return err != nil && object.AsRefusal(err).Reason == object.Unauthenticated
 }
 
 // IsRevocation reports whether a token's setting, which may be nil, says that it was revoked.
@@ -148,7 +151,7 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 	if k.secret == nil {
 		return Keys{}, errOrdinary()
 	}
-	if err := g.check(); err != nil {
+	if err := cmp.Or(g.check(), k.checkMakers(g)); err != nil {
 		return Keys{}, err
 	}
 	g.ID = "TW" + rand.Text()[:idRandomChars]
@@ -161,14 +164,14 @@ func (k *Keyring) Create(ctx context.Context, g Grant) (Keys, error) {
 	return keys, nil
 }
 
-// Revoke ends a token, and its S3 keys, at each box as it hears of it.
+// Revoke ends a token, its S3 keys and the tokens that it made, at each box as it hears of it. See Spare.
 func (k *Keyring) Revoke(ctx context.Context, id string) error {
 	e, known := k.lookup(id)
 	if !known || e.Hash == [sha256.Size]byte{} {
 		return k.revokeUnknown(ctx, id)
 	}
 	e.Grant.Revoked = true
-	if e.Grant.Role != Admin || e.Grant.ExpiresUnixMs != 0 {
+	if !e.Grant.isLastingAdmin() {
 		return k.save(ctx, e)
 	}
 	value, err := cbor.Marshal(e)
@@ -176,9 +179,9 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 		return err
 	}
 	// Another admin must outlast this one, and may be being revoked at another box. So the ledger tests that it is unchanged.
-	for _, other := range k.Grants() {
+	for _, other := range k.lastingAdmins(id) {
 		otherValue, _ := k.settings.Setting(settingPrefix + other.ID) // before Recheck, which then speaks for it
-		if other.Role != Admin || other.ID == id || other.ExpiresUnixMs != 0 || k.Recheck(other) != nil {
+		if k.Recheck(other) != nil {
 			continue
 		}
 		err := k.settings.SetIf(ctx, settingPrefix+id, value, settingPrefix+other.ID, otherValue)
@@ -186,7 +189,7 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 			return err
 		}
 	}
-	return object.Refuse(object.Forbidden, "%s is the last admin token that never expires; first make another with: tidewater token create --role admin", id)
+	return errLastAdmin(id)
 }
 
 // revokeUnknown ends the links of a token whose making a recovery or a restore gave up: they are good until its ID is known to be revoked.
@@ -233,6 +236,7 @@ func (k *Keyring) lookup(id string) (entry, bool) {
 	if value, ok := k.settings.Setting(settingPrefix + id); ok {
 		var e entry
 		err := cbor.Unmarshal(value, &e)
+		e.Grant = e.Grant.WithMakers(k.stored)
 		return e, err == nil
 	}
 	if id == rootID && k.secret != nil {

@@ -39,6 +39,8 @@ type Config struct {
 	Fresh func(context.Context) bool
 	// Regained, if set, refuses while the box lacks settings that it once knew.
 	Regained func(context.Context) error
+	// Ledger, if set, is asked about a token that the box has not heard of.
+	Ledger api.Confirmer
 	// Shown, if set, is what any excerpts from beyond a position have said of a bucket.
 	Shown     func(bucket string, beyond object.Version) object.Shown
 	Authority Authority
@@ -123,6 +125,22 @@ func (g *Gate) Admit(name object.Name, p api.Proof) error {
 	}
 	_, err := g.admitAsShown(name, p)
 	return err
+}
+
+// AwaitToken is api.AwaitToken, for an Authorization header.
+func (g *Gate) AwaitToken(ctx context.Context, authorization string) error {
+	if g == nil || g.cfg.Ledger == nil {
+		return nil
+	}
+	return api.AwaitToken(ctx, g.cfg.Ledger, g.cfg.Keyring, access.IDIn(authorization))
+}
+
+// AdmitOnceHeard is Admit for a refusal that is to be sent. The token may have been made a moment ago.
+func (g *Gate) AdmitOnceHeard(ctx context.Context, name object.Name, p api.Proof) error {
+	if g.Admit(name, p) == nil {
+		return nil
+	}
+	return cmp.Or(g.AwaitToken(ctx, p.Authorization), g.Admit(name, p))
 }
 
 // admitAsShown refuses whoever another request's excerpt, newer than the gate's view, would keep
@@ -292,7 +310,10 @@ func (g *guard) reconsider(ctx context.Context, q *api.Query) error {
 			return err
 		}
 	}
-	err := g.Admit(q.Name, q.Proof)
+	err := g.AdmitOnceHeard(ctx, q.Name, q.Proof)
+	if err == nil && q.IsResolved && q.Proof.Authorization != "" { // the door took the bucket's names for hidden
+		return &api.Outdated{Excerpt: q.Excerpt}
+	}
 	if err == nil || isFresh || object.AsRefusal(err).Reason == object.NotNow {
 		return err
 	}

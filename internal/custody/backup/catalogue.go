@@ -115,7 +115,7 @@ func (t *taking) takeEntries(ctx context.Context) (tookAny bool, _ error) {
 	if err != nil || len(run.Entries) == 0 {
 		return false, err
 	}
-	if err := t.checkPrivacy(ctx, cmp.Or(private, bucketSetPrivate(t.catalogue))); err != nil {
+	if err := t.checkPrivacy(ctx, cmp.Or(private, catalog.BucketGivenSecretsBy(run.Entries), bucketSetPrivate(t.catalogue))); err != nil {
 		return false, err
 	}
 	t.result.Snapshot.Runs = append(t.result.Snapshot.Runs, sha256.Sum256(encoded))

@@ -50,5 +50,5 @@ func bucketSetPrivate(c *catalog.Catalog) string {
 			return name
 		}
 	}
-	return ""
+	return c.BucketWithAuditedPath()
 }

@@ -59,6 +59,13 @@ func TestNoPrivateNameOrByteReachesAPublicStore(t *testing.T) {
 			urls := []string{"https://example.com/hooks/" + secret}
 			n.do(catalog.Command{Op: catalog.OpConfigure, Key: "app", Bucket: object.BucketChange{AllowFetch: &urls}}, nil)
 		},
+		"in a URL that was allowed for a moment of the backup": func(n *network) {
+			n.meanwhile(func() {
+				for _, url := range []string{"https://example.com/hooks/" + secret, ""} {
+					n.do(catalog.Command{Op: catalog.OpConfigure, Key: "app", Bucket: object.BucketChange{AllowFetch: &[]string{url}}}, nil)
+				}
+			})
+		},
 		"in lost+found": func(n *network) {
 			n.do(catalog.Command{Op: catalog.OpAdopt, Record: recordOf(object.LostFound+"/"+secret, []byte(secret))}, []byte(secret))
 		},

@@ -16,7 +16,9 @@ type withParts struct{ *network }
 
 func (n withParts) Lookup(v object.Version) (object.Record, bool) {
 	name := object.Name("films/match").Part(object.PartPlace{})
-	return object.Record{Name: name, Version: v, Size: testSizes.part}, true
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return object.Record{Name: name, Version: v, Size: testSizes.part, Root: hashesOf(n.files[v-1]).Root()}, true
 }
 
 func TestAPartThatHasLostACopyIsSavedAgainBeforeTheCommit(t *testing.T) {
@@ -65,25 +67,25 @@ func (n renumbered) Lookup(v object.Version) (object.Record, bool) {
 
 func TestAPartWhoseNumberNowHasOtherBytesIsNotJoined(t *testing.T) {
 	scenario(t, func(n *network, p *Publisher) {
-		s, err := p.openFor(t.Context(), &api.Upload{Name: "films/match"})
+		s, err := p.openFor(n.t.Context(), &api.Upload{Name: "films/match"})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer s.Abandon()
-		parts, err := s.Save(t.Context(), 1, testSizes.part, bytes.NewReader(noise(testSizes.part)))
+		parts, err := s.Save(n.t.Context(), 1, testSizes.part, bytes.NewReader(noise(testSizes.part)))
 		if err != nil {
 			t.Fatal(err)
 		}
 		p.cfg.Ledger = renumbered{withParts{n}}
-		n.expectRefusal(s.Join(t.Context(), new(api.Upload), parts), object.NotNow)
-		n.expectRefusal(s.Copy(t.Context(), parts[0], io.Discard), object.NotNow)
+		n.expectRefusal(s.Join(n.t.Context(), new(api.Upload), parts), object.NotNow)
+		n.expectRefusal(s.Copy(n.t.Context(), parts[0], io.Discard), object.NotNow)
 	})
 }
 
 func TestALargeCopyKeepsItsSourcesRootHoweverItIsCut(t *testing.T) {
-	scenario(t, func(_ *network, p *Publisher) {
+	scenario(t, func(n *network, p *Publisher) {
 		source := object.Record{Name: "films/match", Size: testSizes.version, Root: object.Sum([]byte("of other parts"))}
-		rec, err := p.Publish(t.Context(), api.CopyOf(&source, bytes.NewReader(noise(source.Size))))
+		rec, err := p.Publish(n.t.Context(), api.CopyOf(&source, bytes.NewReader(noise(source.Size))))
 		if err != nil || rec.Root != source.Root {
 			t.Errorf("the copy has the root %x, and %v", rec.Root, err)
 		}

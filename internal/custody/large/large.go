@@ -25,6 +25,7 @@ type Ledger interface {
 	Lookup(object.Version) (object.Record, bool)
 	Staging(bucket string, id object.StagingID) (object.Staging, bool)
 	OpenStaging(context.Context, object.Staging) error
+	RenewStaging(context.Context, object.Staging) error
 	AbortStaging(ctx context.Context, bucket string, id object.StagingID) error
 }
 

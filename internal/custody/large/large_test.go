@@ -64,6 +64,10 @@ func (n *network) OpenStaging(_ context.Context, st object.Staging) error {
 	return nil
 }
 
+func (n *network) RenewStaging(ctx context.Context, st object.Staging) error {
+	return n.OpenStaging(ctx, st)
+}
+
 func (n *network) AbortStaging(_ context.Context, _ string, id object.StagingID) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()

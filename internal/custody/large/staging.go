@@ -39,7 +39,24 @@ type staging struct {
 
 // Hold implements api.Stager.
 func (p *Publisher) Hold(name object.Name, id object.StagingID, lease time.Duration) api.Staging {
-	return p.hold(object.Staging{ID: id, Name: name, Kind: object.StagingMultipart, LeaseMs: lease.Milliseconds()}, retryPause)
+	terms := multipart(name, id)
+	terms.LeaseMs = lease.Milliseconds()
+	return p.hold(terms, retryPause)
+}
+
+func multipart(name object.Name, id object.StagingID) object.Staging {
+	return object.Staging{ID: id, Name: name, Kind: object.StagingMultipart}
+}
+
+// HasEnded implements api.Stager.
+func (p *Publisher) HasEnded(ctx context.Context, name object.Name, id object.StagingID) bool {
+	isOpen, err := p.isOpen(ctx, multipart(name, id))
+	return !isOpen && err == nil
+}
+
+// Abort implements api.Stager.
+func (p *Publisher) Abort(ctx context.Context, name object.Name, id object.StagingID) (wasOpen bool, _ error) {
+	return p.abort(ctx, multipart(name, id))
 }
 
 func (p *Publisher) hold(terms object.Staging, firstRenewal time.Duration) *staging {
@@ -70,27 +87,26 @@ func (s *staging) Open(ctx context.Context) error {
 	return nil
 }
 
-// renew doesn't open a staging again that has ended. It is never cut short, since the box's other
-// writes would wait for it to be called off.
+// renew is never cut short, since the box's other writes would wait for it to be called off.
 func (s *staging) renew() error {
 	ctx := context.Background()
-	isOpen, err := s.isOpen(ctx)
+	isOpen, err := s.isOpen(ctx, s.terms)
 	if !isOpen {
 		return err
 	}
-	return s.cfg.Ledger.OpenStaging(ctx, s.terms)
+	return s.cfg.Ledger.RenewStaging(ctx, s.terms)
 }
 
 // isOpen is false without an error only on the latest word.
-func (s *staging) isOpen(ctx context.Context) (bool, error) {
+func (p *Publisher) isOpen(ctx context.Context, terms object.Staging) (bool, error) {
 	isKnown := func() bool {
-		found, isOpen := s.cfg.Ledger.Staging(s.terms.Name.Bucket(), s.terms.ID)
-		return isOpen && found.Name == s.terms.Name && found.Kind == s.terms.Kind
+		found, isOpen := p.cfg.Ledger.Staging(terms.Name.Bucket(), terms.ID)
+		return isOpen && found.Name == terms.Name && found.Kind == terms.Kind
 	}
 	if isKnown() {
 		return true, nil
 	}
-	if err := s.cfg.Ledger.CatchUp(ctx); err != nil {
+	if err := p.cfg.Ledger.CatchUp(ctx); err != nil {
 		return false, err
 	}
 	return isKnown(), nil
@@ -153,7 +169,7 @@ func (s *staging) recordOf(ctx context.Context, part object.Part) (object.Record
 	if file.Name.IsPart() && file.Name.Whole() == s.terms.Name && hasItsBytes {
 		return file, nil
 	}
-	if isOpen, err := s.isOpen(ctx); !isOpen {
+	if isOpen, err := s.isOpen(ctx, s.terms); !isOpen {
 		return file, cmp.Or[error](err, api.ErrStagingEnded)
 	}
 	return file, object.Refuse(object.NotNow, "this box has no record of a part of %s; try again, or start the upload again", s.terms.Name)
@@ -168,22 +184,26 @@ func (s *staging) Abandon() {
 	ctx, cancel := context.WithTimeout(caller.Itself(context.Background()), abortTime)
 	go func() {
 		defer cancel()
-		for s.abort(ctx) != nil && sleep.For(ctx, retryPause) {
+		for {
+			if _, err := s.abort(ctx, s.terms); err == nil || !sleep.For(ctx, retryPause) {
+				return
+			}
 		}
 	}()
 	sleep.For(ctx, abortPatience)
 }
 
-func (s *staging) abort(ctx context.Context) error {
-	isOpen, err := s.isOpen(ctx)
+func (p *Publisher) abort(ctx context.Context, terms object.Staging) (wasOpen bool, _ error) {
+	isOpen, err := p.isOpen(ctx, terms)
 	if !isOpen {
-		return err
+		who, _ := caller.Of(ctx)
+		return false, cmp.Or(err, who.Verify())
 	}
-	err = s.cfg.Ledger.AbortStaging(ctx, s.terms.Name.Bucket(), s.terms.ID)
+	err = p.cfg.Ledger.AbortStaging(ctx, terms.Name.Bucket(), terms.ID)
 	if hasEnded(err) {
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 // partError is what a part's failure means for its version, which has not been proposed.

@@ -74,6 +74,9 @@ func (fe *Frontend) audit(r *http.Request) (any, error) {
 }
 
 func (fe *Frontend) revokeToken(r *http.Request) (any, error) {
+	if err := fe.cfg.Keyring.Spare(r.Context(), access.IDIn(r.Header.Get("Authorization")), r.PathValue("id")); err != nil {
+		return nil, err
+	}
 	return nil, fe.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
 }
 

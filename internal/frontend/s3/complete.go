@@ -63,6 +63,9 @@ func (c *call) completeUpload() error {
 		if err := c.dispelDoubt(plan); err != nil {
 			return err
 		}
+		if c.Keyring.HasEnded(plan.Token) { // whose headers the version would have
+			return fault.New(http.StatusNotFound, "NoSuchUpload", "the key that began this upload has ended, and the upload with it; start it again")
+		}
 		chosen, err := chooseParts(order.Part, stored)
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3/fault"
 	"harborline.example/tidewater/internal/frontend/s3/parts"
 	"harborline.example/tidewater/internal/frontend/s3/payload"
@@ -42,6 +43,9 @@ func (c *call) putPart() error {
 	if err != nil || number < 1 || number > parts.MaxNumber {
 		return fault.Bad("InvalidArgument", "partNumber must be from 1 to %d", parts.MaxNumber)
 	}
+	if err := c.confirmKeyFor(c.query.Get("uploadId")); err != nil {
+		return err
+	}
 	kept := intake.Upload{Bucket: c.bucket, PartsBytes: c.Parts.BytesBeside(c.bucket, c.query.Get("uploadId"), number)}
 	put := func(size int64, body io.Reader, checksum *payload.Checksum, source parts.Source) (parts.Part, error) {
 		return c.Parts.Put(c.ctx, c.name, c.query.Get("uploadId"), parts.Part{Number: number, Size: size, Source: source}, body, checksum)
@@ -76,13 +80,34 @@ func (c *call) putPart() error {
 	return nil
 }
 
+// abortUpload asks the ledger even about an upload that only this box has, since a box that is cut off may not know that the key was revoked.
 func (c *call) abortUpload() error {
-	neverPublished := func(plan *parts.Plan, _ map[int]parts.Part) error { return c.dispelDoubt(plan) }
-	err := c.Parts.Finish(c.name, c.query.Get("uploadId"), neverPublished)
-	if err != nil && fault.Of(err).Status == http.StatusNotFound {
-		c.Parts.AbandonUnknown(c.name, c.query.Get("uploadId"))
+	id := c.query.Get("uploadId")
+	err := c.Parts.Finish(c.name, id, func(plan *parts.Plan, _ map[int]parts.Part) error {
+		if err := c.dispelDoubt(plan); err != nil {
+			return err
+		}
+		_, err := c.Parts.GiveUpStaging(c.ctx, c.name, id)
+		return err
+	})
+	if err == nil || fault.Of(err).Status != http.StatusNotFound {
+		return c.noContent(err)
 	}
-	return c.noContent(err)
+	if wasOpen, refusal := c.Parts.GiveUpStaging(c.ctx, c.name, id); wasOpen || refusal != nil {
+		return c.noContent(refusal)
+	}
+	return err
+}
+
+// confirmKeyFor makes sure of a key that would replace the parts of another's upload, which no entry in the ledger tests.
+func (c *call) confirmKeyFor(id string) error {
+	if began := c.Parts.TokenOf(id); began == "" || began == c.grant.ID {
+		return nil
+	}
+	if _, err := api.Confirm(c.ctx, c.Catalog); err != nil {
+		return err
+	}
+	return c.Keyring.Recheck(c.grant)
 }
 
 func (c *call) listParts() error {

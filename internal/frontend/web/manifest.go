@@ -103,14 +103,15 @@ func (fe *Frontend) inspect(ctx context.Context, bucket string, id object.Stagin
 	return found
 }
 
-// describe adds some files' lines to a manifest's root. One that has been erased gets a line that no publisher's has.
+// describe adds some files' lines to a manifest's root. One that has been erased or disowned gets a line that no publisher's has.
 func (fe *Frontend) describe(root hash.Hash, listed []object.ReleaseFile) (records []object.Record, files []object.File) {
 	records = make([]object.Record, len(listed))
 	files = make([]object.File, len(listed))
 	var lines []byte
+	isDisowned := fe.disowned()
 	for i, entry := range listed {
 		records[i], _ = fe.cfg.Releaser.Lookup(entry.Stored)
-		if records[i].Name.Key() == entry.Key {
+		if records[i].Name.Key() == entry.Key && !isDisowned(&records[i]) {
 			files[i] = object.FileOf(&records[i])
 		} else {
 			files[i].Bytes = -1

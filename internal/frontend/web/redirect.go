@@ -45,7 +45,7 @@ func (fe *Frontend) awaitRules(ctx context.Context, q api.Query, jar *session.Ja
 	if api.AsOutdated(vouching) != nil || fe.excerpt != nil && !isVouchedFor {
 		return false, vouching
 	}
-	err = fe.cfg.Gate.Admit(q.Name, q.Proof)
+	err = fe.cfg.Gate.AdmitOnceHeard(ctx, q.Name, q.Proof)
 	if err != nil {
 		return false, err
 	}

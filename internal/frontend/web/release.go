@@ -173,9 +173,10 @@ func hasNotFoundPage(files []object.File) bool {
 // findSaved gives a saved version for each file, or else zero, and the keys of those that have none.
 func (fe *Frontend) findSaved(ctx context.Context, bucket string, files []object.File) (chosen []object.Version, missing []string) {
 	candidates := make([][]object.Record, len(files))
+	isDisowned := fe.disowned()
 	fe.inTurn(func() {
 		for i, file := range files {
-			candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file)
+			candidates[i] = fe.stagedAs(object.Name(bucket+"/"+file.Key), file, isDisowned)
 		}
 	})
 	chosen = fe.chooseSaved(ctx, candidates, false)
@@ -253,16 +254,17 @@ func (fe *Frontend) checkFiles(bucket string, files []object.File) error {
 
 // stagedAs lists the records that have a file's bytes, and the headers that those were last staged with.
 // The name's present one comes first, since its copies are where its readers are.
-func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object.Record) {
+func (fe *Frontend) stagedAs(name object.Name, file object.File, isDisowned func(*object.Record) bool) (found []object.Record) {
 	matches := func(rec *object.Record) bool {
-		return rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
+		isFile := rec.Size == file.Bytes && hex.EncodeToString(rec.Root[:]) == file.Root && rec.Meta[object.MetaCacheControl] == file.CacheControl
+		return isFile && !rec.IsUnvetted()
 	}
 	newest, _ := fe.cfg.Catalog.Newest(name)
 	if newest.Stored != 0 && matches(&newest) {
 		found = append(found, newest)
 	}
 	for _, rec := range fe.cfg.Releaser.Staged(name) {
-		if rec.Version != newest.Stored && !rec.Upload.IsEncoded() && matches(&rec) {
+		if rec.Version != newest.Stored && !rec.Upload.IsEncoded() && matches(&rec) && !isDisowned(&rec) {
 			found = append(found, rec)
 		}
 	}
@@ -271,6 +273,22 @@ func (fe *Frontend) stagedAs(name object.Name, file object.File) (found []object
 	}
 	last := slices.MaxFunc(found, func(a, b object.Record) int { return cmp.Compare(a.Variant(object.Plain), b.Variant(object.Plain)) })
 	return slices.DeleteFunc(found, func(rec object.Record) bool { return rec.Type() != last.Type() || !maps.Equal(rec.Meta, last.Meta) })
+}
+
+// disowned gives a test for a staged file whose token has ended, unless readers have that file already.
+// A manifest doesn't name all of a file's headers, so a deploy that took it would publish that token's.
+func (fe *Frontend) disowned() func(file *object.Record) bool {
+	hasEnded := map[string]bool{"": false}
+	return func(file *object.Record) bool {
+		if _, isKnown := hasEnded[file.StagedBy]; !isKnown {
+			hasEnded[file.StagedBy] = fe.cfg.Keyring.HasEnded(file.StagedBy)
+		}
+		if !hasEnded[file.StagedBy] || fe.cfg.Catalog.IsInRelease(file.Name, file.Version) {
+			return false
+		}
+		newest, _ := fe.cfg.Catalog.Newest(file.Name)
+		return newest.Stored != file.Version
+	}
 }
 
 // variantsOf lists the versions that hold a record's bytes, plain and compressed.

@@ -340,3 +340,12 @@ func TestAHostNameWhoseGivingAndFreeingWereBothGivenUpIsServed(t *testing.T) {
 		}
 	}
 }
+
+func TestATagFromAFreedHostNameIsGoodForAWrite(t *testing.T) {
+	r := newSite(t)
+	r.publish("/docs/page", "the bucket's")
+	r.configure(object.BucketChange{Hosts: &[]string{}})
+	tag := r.get("/docs/page", atSite).want(200).etag()
+	r.asAdmin("PUT", "/docs/page", "edited", atSite, "If-Match: "+tag).want(201)
+	r.asAdmin("PUT", "/docs/page", "a rival's", atSite, "If-Match: "+tag).want(412)
+}

@@ -77,6 +77,9 @@ func (fe *Frontend) serveUploads(w http.ResponseWriter, r *http.Request, path st
 	if err == nil {
 		err = fe.catchUp(ctx, grant)
 	}
+	if err == nil && r.Method == http.MethodGet {
+		err = fe.mayList(grant, r.Host, bucket)
+	}
 	if err != nil {
 		return err
 	}

@@ -205,11 +205,9 @@ func (fe *Frontend) condition(r *http.Request, name object.Name) (c object.Condi
 	}
 	for t := range tags(fe.cfg.Network, ifMatch) {
 		// The ledger tests only the number. A version that this box hasn't heard of is left to it.
-		t.encoding = object.Plain // any variant's tag names the version
-		t.headersMark = ""
-		t.routed = 0
+		// Any variant's tag names the version, at any host name.
 		rec, known := fe.cfg.Catalog.At(name, t.version)
-		isOfOtherBytes := known && t != tagOf(fe.cfg.Network, &rec)
+		isOfOtherBytes := known && (t.root != tagOf(fe.cfg.Network, &rec).root || t.ofFallback)
 		if t.version != 0 && !t.weak && !isOfOtherBytes {
 			c.OneOf = append(c.OneOf, t.version)
 		}

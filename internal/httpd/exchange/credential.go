@@ -7,11 +7,18 @@ import (
 	"harborline.example/tidewater/internal/httpd/reply"
 )
 
-// A CheckCredential may refuse an Authorization header that came by TLS. host is the name for which the client checked the certificate.
+// A CheckCredential may refuse an Authorization header that came by TLS, or a presigned write's credential in that form.
+// host is the name for which the client checked the certificate.
 type CheckCredential func(host, authorization string, isRead bool) error
 
 func (x *Exchange) checkCredential() error {
 	authorization := x.Request.First("Authorization")
+	if !x.isRead && x.Request.Method != http.MethodOptions && x.Request.RawQuery != "" {
+		query, _ := url.ParseQuery(x.Request.RawQuery) // a frontend takes no more than this finds
+		if presigned := query.Get("X-Amz-Credential"); presigned != "" {
+			authorization = "AWS4-HMAC-SHA256 Credential=" + presigned + " " + authorization
+		}
+	}
 	if authorization == "" || x.port.CheckCredential == nil {
 		return nil
 	}

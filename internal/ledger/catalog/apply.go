@@ -147,6 +147,9 @@ func (s *step) apply(c Command) {
 			s.beginManifests()
 			s.beginCompletions()
 		}
+		if before < Format7 && s.Format >= Format7 {
+			s.hideAuditedPaths()
+		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)
 	case OpAppoint:
@@ -211,12 +214,12 @@ func (s *step) request(c Command, newest object.Record) Result {
 		if refused != 0 {
 			return Result{Refused: refused}
 		}
-		s.stage(c.Record)
+		s.stage(withStager(&c))
 		s.joinStaging(&c.Record)
 		s.keepToQuota(c.Record.Name.Bucket(), c)
 		return Result{}
 	case OpOpenStaging:
-		return Result{Refused: s.openStaging(c.Staging)}
+		return Result{Refused: s.openStaging(c.Staging, c.Condition.Present)}
 	case OpAbortStaging:
 		return Result{Refused: s.abortStaging(c.stagingKey())}
 	case OpAmend:
@@ -303,7 +306,10 @@ func (s *step) store(r, previous object.Record) object.Record {
 
 // stamp gives a record its place, after its name's newest.
 func (s *step) stamp(r, previous object.Record) object.Record {
-	r.Unvetted = r.Unvetted && s.Format >= Format7
+	if s.Format < Format7 {
+		r.Unvetted = false
+		r.StagedBy = ""
+	}
 	return s.date(placed(r, previous, s.Mark.Position, s.Time.ElapsedMs), previous)
 }
 

@@ -38,16 +38,19 @@ type Order struct {
 }
 
 // isAudited leaves out writes of objects and of their tags, which come by the thousand.
-func (c *Command) isAudited() bool {
+func (c *Command) isAudited(f Format) bool {
 	if len(c.Tokens) == 0 || c.Op == OpSet && strings.HasPrefix(c.Key, object.TagsPrefix) {
 		return false
+	}
+	if c.Op == OpAbortStaging {
+		return f >= Format7
 	}
 	return gates[c.Op].guard == ByWaiting || slices.Contains([]Op{OpRevoke, OpUninvite, OpFormat, OpPurge}, c.Op)
 }
 
 // audit follows a request that has taken effect. The one that begins Format6 is the first.
 func (s *step) audit(c *Command) {
-	if max(s.Format, c.Format) < Format6 || !c.isAudited() {
+	if max(s.Format, c.Format) < Format6 || !c.isAudited(s.Format) {
 		return
 	}
 	trail := othersTrail
@@ -56,7 +59,11 @@ func (s *step) audit(c *Command) {
 	}
 	count, _ := get[uint64](&s.View, audits, trail)
 	s.Put(audits, trail, encodeRow(count+1))
-	s.Put(audits, trail+numberKey(count), encodeOrder(c, s.Mark.Position, c.dateAt(s.Time)))
+	kept := *c
+	if s.Format >= Format7 {
+		kept.Bucket.AllowFetch = hostsOf(c.Bucket.AllowFetch)
+	}
+	s.Put(audits, trail+numberKey(count), encodeOrder(&kept, s.Mark.Position, c.dateAt(s.Time)))
 	if count >= auditRows {
 		s.Delete(audits, trail+numberKey(count-auditRows))
 	}
@@ -73,6 +80,8 @@ func encodeOrder(c *Command, position object.Version, unixMs int64) []byte {
 		o.IsCut = true
 	case c.Op == OpSet || c.Op == OpPurge:
 		o.Request.Value = c.Value
+	case c.Op == OpAbortStaging:
+		o.Request.Record.Slot = c.Record.Slot
 	case c.Bucket.Secret != nil:
 		o.Request.Bucket.Secret = &object.Secret{Name: c.Bucket.Secret.Name}
 		o.IsCut = len(c.Bucket.Secret.Sealed) > 0

@@ -20,7 +20,7 @@ func (c *churn) adoptAny() {
 		r.Upload = UnsignedID(r.Upload, r.Root, r.Size)
 		path = "unsigned"
 	}
-	r.Name = object.LostFoundName(path, object.Version(n, ""), r.Upload)
+	r.Name = object.LostFoundName(path, object.Version(n), r.Upload, "")
 	c.order(Command{Op: OpAdopt, Record: r})
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger/tables"
 	"harborline.example/tidewater/internal/object"
 )
@@ -81,13 +80,11 @@ func termsOf(v *tables.View, topic object.Topic) (terms object.Terms) {
 }
 
 func revokedTokens(v *tables.View) (ids []string) {
-	v.Ascend(settings, object.TokenPrefix, func(key string, value []byte) bool {
-		id, isToken := strings.CutPrefix(key, object.TokenPrefix)
-		if isToken && access.IsRevocation(value) {
-			ids = append(ids, strings.Clone(id))
+	for _, row := range firstRows(v, settings, object.TokenPrefix, "", anyCount) {
+		if isRevoked(v, row.key) {
+			ids = append(ids, strings.Clone(row.key))
 		}
-		return isToken
-	})
+	}
 	return ids
 }
 

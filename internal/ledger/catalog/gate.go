@@ -101,7 +101,14 @@ func hasEndedToken(v *tables.View, c *Command, s *Summary) bool {
 	if s.Format >= Format6 {
 		unixMs = c.dateAt(s.Time)
 	}
-	return slices.ContainsFunc(c.Tokens, func(id string) bool { return grantOf(v, id).HasEnded(unixMs) })
+	return slices.ContainsFunc(c.Tokens, func(id string) bool {
+		return grantOf(v, id).HasEnded(unixMs) || s.Format >= Format7 && isRevoked(v, id)
+	})
+}
+
+// isRevoked reports whether a token, or any that it came from, has been revoked.
+func isRevoked(v *tables.View, id string) bool {
+	return grantOf(v, id).WithMakers(func(id string) access.Grant { return grantOf(v, id) }).Revoked
 }
 
 func grantOf(v *tables.View, id string) access.Grant {

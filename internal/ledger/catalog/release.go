@@ -142,6 +142,7 @@ func (s *step) linkTo(file object.Record, c Command) object.Record {
 func asLink(file object.Record) object.Record {
 	file.Stored = file.Version
 	file.Staged = false
+	file.StagedBy = ""
 	file.Upload = object.UploadID{}
 	file.Holders = nil
 	file.NamedAt = 0

@@ -47,6 +47,9 @@ func (w *sweep) nthWithBytes(name object.Name, n int) (found object.Record, exis
 
 func (w *sweep) drop(r *object.Record) {
 	w.remove(*r)
+	if w.Format >= Format7 { // so that the file ends by this rule, and reaches the trash
+		w.takeFromDeploys(r)
+	}
 	w.stepsLeft -= erasureSteps(r)
 }
 

@@ -30,6 +30,15 @@ func (s *step) stage(r object.Record) {
 	s.changes = append(s.changes, Change{Record: r})
 }
 
+// withStager gives an OpStage's record. One that a deploy could take says whose it is.
+func withStager(c *Command) object.Record {
+	r := c.Record
+	if len(c.Tokens) > 0 && !r.Name.IsPart() && !r.Upload.IsEncoded() && !r.Unvetted {
+		r.StagedBy = c.Tokens[0]
+	}
+	return r
+}
+
 // refer counts a reference to a staged version of a name, and returns the version, or zero if there is no such one.
 func (s *step) refer(name object.Name, v object.Version) object.Version {
 	references, ok := get[int](&s.View, staged, nameKey(name, v))

@@ -14,7 +14,7 @@ import (
 // that was acknowledged. So a lease that runs out after one gives the members to object.LostFound.
 
 const (
-	// OpOpenStaging opens Staging, or renews its lease.
+	// OpOpenStaging opens Staging, or renews its lease. From Format7, one whose Condition is Present only renews.
 	OpOpenStaging Op = 27
 	// OpAbortStaging ends the staging in Record's Slot, in the bucket named by Key.
 	OpAbortStaging Op = 28
@@ -84,7 +84,7 @@ func (s *step) countAmended(bucket string, by int64) {
 }
 
 // openStaging carries out an OpOpenStaging.
-func (s *step) openStaging(asked *object.Staging) object.Reason {
+func (s *step) openStaging(asked *object.Staging, isRenewal bool) object.Reason {
 	if asked == nil {
 		return object.Malformed
 	}
@@ -98,6 +98,8 @@ func (s *step) openStaging(asked *object.Staging) object.Reason {
 	case isOpen:
 		s.touch(k, st)
 		return 0
+	case isRenewal && s.Format >= Format7:
+		return object.NotFound
 	case s.Get(stagings, endedPrefix+string(k)) != nil || sw != nil && sw.Staging == asked.ID:
 		return object.NotNow
 	case count >= maxStagings:

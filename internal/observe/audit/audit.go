@@ -50,6 +50,8 @@ func what(o catalog.Order, grants map[string]access.Grant) string {
 		return whatWasConfigured(o)
 	case catalog.OpPurge:
 		return fmt.Sprintf("purge %s/%s", c.Key, c.Value)
+	case catalog.OpAbortStaging:
+		return fmt.Sprintf("give up upload %s of bucket %s", c.Record.Slot.Staging, c.Key)
 	case catalog.OpDrain:
 		if c.Member.Draining {
 			return fmt.Sprintf("drain box %s", c.Member.Box)
@@ -79,6 +81,8 @@ func whatWasSet(o catalog.Order, grants map[string]access.Grant) string {
 	switch {
 	case isToken && o.IsRevocation:
 		return fmt.Sprintf("revoke token %s %q", id, grants[id].Label)
+	case isToken && id == o.Token:
+		return fmt.Sprintf("let token %s %q outlast its maker", id, grants[id].Label)
 	case isToken:
 		return "create " + describeGrant(grants[id])
 	case c.Key == catalog.FreezeKey:

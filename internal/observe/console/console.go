@@ -101,6 +101,10 @@ func (cfg Config) entries(viewer access.Grant, prefix string, limit int) []entry
 
 func (cfg Config) guarded(answer func(*http.Request, access.Grant) any) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if err := cfg.Gate.AwaitToken(r.Context(), r.Header.Get("Authorization")); err != nil {
+			reply.Problem(w, err)
+			return
+		}
 		grant, err := cfg.Keyring.Authenticate(r.Context(), r.Header.Get("Authorization"))
 		if err == nil {
 			err = grant.MayObserve()

@@ -144,9 +144,9 @@ func (s *Store) endIfGivenUp(name object.Name, id string, err error) error {
 	return errNoSuchUpload()
 }
 
-// AbandonUnknown frees the floors of an upload that this box doesn't have, as after the loss of its disk.
-func (s *Store) AbandonUnknown(name object.Name, id string) {
-	s.stager.Hold(name, object.StagingID(id), stagingLease).Abandon()
+// GiveUpStaging ends an upload's staging for the context's caller, though the upload is another box's, or was on a disk that is lost.
+func (s *Store) GiveUpStaging(ctx context.Context, name object.Name, id string) (wasOpen bool, _ error) {
+	return s.stager.Abort(ctx, name, object.StagingID(id))
 }
 
 func abandon(staging api.Staging) {

@@ -2,7 +2,7 @@
 //
 // An upload lives at one box, and outlives its restart. Its parts count against that box's disk
 // budget or, once they are too many for that, have floors of their own. They go when the upload is
-// completed or aborted, or is left idle.
+// completed or aborted, is left idle, or its token ends.
 package parts
 
 import (
@@ -181,7 +181,7 @@ func (s *Store) expire(u *upload) {
 	}
 	s.mu.Unlock()
 	if isIdle {
-		abandon(staging)
+		go abandon(staging) // which may wait for the ledger
 	}
 }
 
@@ -241,6 +241,16 @@ func (s *Store) BytesBeside(bucket, id string, number int) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+// TokenOf is the Token of an unfinished upload, or "" if there is none.
+func (s *Store) TokenOf(id string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if u := s.uploads[id]; u != nil {
+		return u.Token
+	}
+	return ""
 }
 
 // Plans lists the unfinished uploads, by name and then by ID.

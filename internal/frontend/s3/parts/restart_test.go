@@ -35,6 +35,14 @@ func (f *floor) FileBytes() int64 { return object.MaxBytes }
 
 func (f *floor) Hold(object.Name, object.StagingID, time.Duration) api.Staging { return f }
 
+func (f *floor) HasEnded(context.Context, object.Name, object.StagingID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.isClosed
+}
+
+func (f *floor) Abort(context.Context, object.Name, object.StagingID) (bool, error) { return true, nil }
+
 func (f *floor) Open(context.Context) error { return nil }
 
 func (f *floor) Abandon() {
