@@ -51,7 +51,7 @@ type choice struct {
 // connection keeps the stack that a hit needs, so they go by pointer here.
 func (s *seeker) fill(c *choice, q *api.Query, rec *object.Record, w way, whole bool) (ok bool) {
 	if rec.IsLarge() && w.stored == object.Plain {
-		return !w.decoded && s.fillLarge(c, q, rec)
+		return !w.decoded && s.fillLarge(c, q, rec, whole)
 	}
 	c.later = laterParts{}
 	switch stored := rec.Variant(w.stored); stored {
@@ -133,9 +133,6 @@ func (s *seeker) choices(q api.Query, newest object.Record) iter.Seq[choice] {
 		}
 		whole := s.goesByWhole(&q, &newest)
 		for rec := range version.Candidates(bounds(q), s.known, newest) {
-			if whole && rec.IsLarge() {
-				break // its download may outlast the start or the end of a cut, so it neither stands in, nor is stood in for
-			}
 			if !yieldWays(rec, whole) {
 				return
 			}

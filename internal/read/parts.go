@@ -25,7 +25,12 @@ type laterParts struct {
 	manifest object.Manifest
 	span     object.Span
 	known    *partRecords
+	// isWhole says that every part must be in reach, though only some are sent.
+	isWhole bool
 }
+
+// needsOthers reports whether more than the part in which the read begins must be in reach.
+func (l *laterParts) needsOthers() bool { return l.isWhole || l.span.Length > 0 }
 
 // take gives the next part's share of the span. It reports false if that part has no record.
 func (l *laterParts) take() (want locate.Want, ok bool) {
@@ -128,11 +133,11 @@ func (s *seeker) spansOfLarge(q *api.Query, rec *object.Record) (sent, needed ob
 	return sent, needed
 }
 
-// fillLarge is fill for a large version's plain bytes.
-func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record) (ok bool) {
+// fillLarge is fill for a large version's plain bytes. A late box goes by the span alone, since it has no records of the other parts.
+func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record, whole bool) (ok bool) {
 	c.way = way{}
 	c.version = rec.Version
-	c.later = laterParts{manifest: rec.Manifest}
+	c.later = laterParts{manifest: rec.Manifest, isWhole: whole && s.excerpt == nil}
 	c.span, c.later.span = s.spansOfLarge(q, rec)
 	c.later.known, ok = s.partRecordsOf(rec, c.later.span)
 	if !ok {
@@ -140,6 +145,12 @@ func (s *seeker) fillLarge(c *choice, q *api.Query, rec *object.Record) (ok bool
 	}
 	c.needs, ok = c.later.take()
 	return ok
+}
+
+// A brokenChoice is of a large version, of which a part that it needs has proved to be out of reach.
+type brokenChoice struct {
+	version object.Version
+	isWhole bool
 }
 
 // serveParts is serve for a choice that needs more than its first part. It makes sure of the others while it fetches the first bytes.
@@ -160,7 +171,7 @@ func (s *seeker) serveParts(ctx context.Context, q *api.Query, a *api.Answer, c 
 	}
 	err = <-confirmed
 	if isMiss(err) && !isStall(err) { // or the next search would find the first part, and choose this again
-		s.broken = append(s.broken, c.version)
+		s.broken = append(s.broken, brokenChoice{version: c.version, isWhole: c.later.isWhole})
 	}
 	if err != nil {
 		discard(a)
@@ -170,7 +181,11 @@ func (s *seeker) serveParts(ctx context.Context, q *api.Query, a *api.Answer, c 
 
 // doubtfulParts lists those that the box lacks, unless it has no reason to suspect a cut, and has lately had a sign of their holders.
 func (s *seeker) doubtfulParts(c *choice, fresh bool) (doubtful []locate.Want, _ error) {
-	for version, span := range c.later.manifest.Cut(c.later.span) {
+	needed := c.later.span
+	if c.later.isWhole {
+		needed = object.Span{Length: object.MaxVersionBytes}
+	}
+	for version, span := range c.later.manifest.Cut(needed) {
 		want, ok := c.later.known.want(version, span)
 		if !ok {
 			return nil, locate.ErrUnreachable

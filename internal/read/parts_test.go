@@ -45,7 +45,7 @@ func TestALongReadBreaksOffIfItsPartsNumbersAreGivenToOtherFiles(t *testing.T) {
 		s := &seeker{Reader: &Reader{Config: Config{Catalog: files, Fetcher: files, Gate: new(admission.Gate)}}}
 		var c choice
 		var a api.Answer
-		s.fillLarge(&c, new(api.Query), &object.Record{Size: 4, Manifest: manifest})
+		s.fillLarge(&c, new(api.Query), &object.Record{Size: 4, Manifest: manifest}, false)
 		if err := s.beginParts(t.Context(), new(api.Query), &a, &c); err != nil {
 			t.Fatal(err)
 		}

@@ -21,8 +21,7 @@ type seeker struct {
 	began time.Time
 	// stalled are the stored versions that were promised and not given, or were a last resort and failed.
 	stalled []object.Version
-	// broken are the large versions of which a part that the read needs has proved to be out of reach.
-	broken []object.Version
+	broken  []brokenChoice
 	// known is what the read goes by: the catalogue, or else excerpt.
 	known   version.Catalog
 	excerpt *object.Excerpt
@@ -116,7 +115,7 @@ func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
 
 // hasFailed reports whether the read passes over a choice.
 func (s *seeker) hasFailed(c *choice) bool {
-	isBroken := c.later.span.Length > 0 && slices.Contains(s.broken, c.version)
+	isBroken := c.later.needsOthers() && slices.Contains(s.broken, brokenChoice{version: c.version, isWhole: c.later.isWhole})
 	return isBroken || slices.Contains(s.stalled, c.needs.Record.Version)
 }
 

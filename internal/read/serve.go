@@ -26,7 +26,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
-	if c.later.span.Length > 0 {
+	if c.later.needsOthers() {
 		return s.serveParts(ctx, q, a, c, fresh, limit)
 	}
 	return s.serveStart(ctx, q, a, c, fresh, limit)

@@ -84,11 +84,7 @@ func TestALargeVersionIsNotBegunIfALaterPartIsKnownToBeBehindACut(t *testing.T) 
 		older := r.publish("films/match", 500_000, "a0")
 		whole := r.publishLarge("films/match", partPlan{200_000, "a0"}, partPlan{200_000, "c0"})
 		r.world.IsolateSites("c")
-		behindCut := api.Query{Name: "films/match", Span: only(300_000, 10), OnePartOfMany: true}
-		if _, err := r.readAll("a1", behindCut); err == nil {
-			r.t.Error("one range of a download was given an older version's bytes")
-		}
-		got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000), OnePartOfMany: true})
+		got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(10, 100_000)})
 		if err != nil || !bytes.Equal(got, whole[10:100_010]) {
 			r.t.Errorf("a range that is in reach: %v", err)
 		}
@@ -176,28 +172,38 @@ func TestMakingSureOfAThousandPartsTakesAFewQuestions(t *testing.T) {
 	})
 }
 
-func TestADownloadOfALargeVersionThatACutInterruptsGetsNoOlderOnesBytes(t *testing.T) {
+func TestInACutADownloadBeginsWithTheNewestVersionThatIsWholeWhateverItsSize(t *testing.T) {
 	scenario(t, threeSites, func(r *rig) {
-		r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b0"}, partPlan{100, "a0"})
+		older := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "b0"}, partPlan{100, "a0"})
 		newest := r.publishLarge("films/match", partPlan{100, "a0"}, partPlan{100, "c0"}, partPlan{99, "a0"})
-		isOfNewest := func(offset int64) (bool, error) {
-			got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(offset, 10), OnePartOfMany: true})
-			return bytes.Equal(got, newest[offset:offset+10]), err
+		beginsWith := func(want []byte) {
+			r.t.Helper()
+			got, err := r.readAll("a1", api.Query{Name: "films/match", Span: only(0, 10), OnePartOfMany: true})
+			if !bytes.Equal(got, want[:10]) {
+				r.t.Errorf("the first range is not that of the version of %d bytes: %v", len(want), err)
+			}
+			head := r.try("a1", api.Query{Name: "films/match", Peek: true, OnePartOfMany: true})
+			if head.err != nil || head.Record.Size != int64(len(want)) {
+				r.t.Errorf("HEAD gives %d bytes, and %v, want %d", head.Record.Size, head.err, len(want))
+			}
 		}
-		if is, err := isOfNewest(0); !is {
-			r.t.Errorf("the first range is not the newest version's: %v", err)
-		}
+		beginsWith(newest)
 		r.world.IsolateSites("c")
 		time.Sleep(version.VisibleIn)
-		if _, err := isOfNewest(110); err == nil {
-			r.t.Error("a range that is behind the cut was answered")
+		beginsWith(older)
+
+		pinnedToOlder := func(rec object.Record) object.Span {
+			if rec.Size != int64(len(older)) {
+				return object.Span{}
+			}
+			return object.Span{Offset: 210, Length: 10}
 		}
-		if is, err := isOfNewest(210); !is {
-			r.t.Errorf("a range that is in reach is not the newest version's: %v", err)
+		got, err := r.readAll("a1", api.Query{Name: "films/match", Span: pinnedToOlder, OnePartOfMany: true})
+		if !bytes.Equal(got, older[210:220]) {
+			r.t.Errorf("a range that is pinned to the older version is not its: %v", err)
 		}
-		head := r.try("a1", api.Query{Name: "films/match", Peek: true, OnePartOfMany: true})
-		if head.err != nil || head.Record.Size != int64(len(newest)) {
-			r.t.Errorf("HEAD gives %d bytes, and %v", head.Record.Size, head.err)
-		}
+		r.world.IsolateSites("b", "c")
+		time.Sleep(version.VisibleIn)
+		beginsWith(newest) // as neither is whole
 	})
 }
