@@ -251,3 +251,70 @@ One machine's disk stalled again and again. A box there still had 40 KB above it
 **The wrong guess was that a box would cost more among hundreds of sites.** When calm it took 13.7% of a core, just as among 400, and the machines were 60% busy where the plan had said 125%.
 The run took 825 s from its start to its verdict. So the whole target would probably have fitted on 250 machines, and in the time that could be paid for, and the reasons above for expecting otherwise were wrong.
 It would probably have missed its aims as this did. By then 154 core-hours were left.
+
+## The fifth and seventh runs, side by side
+
+Each column is one run on 128 virtual machines of eight cores, which also ran the clients and links. **The machines lost 14 to 16% of their time, and some over half for a minute,**
+so the lab called itself a bottleneck. Their speeds differ by up to a factor of two. The second run ends with a tenth of the boxes starved, which caused three quarters of its failures.
+
+| | 2,000 boxes, 200,000 reads a second | 4,000 boxes, 40,000 | aim |
+| --- | --: | --: | --: |
+| build | `c0e78658` | `b9c5dd83` | |
+| wrong bytes, floors broken, clients gone backwards | 0 | 0 | 0 |
+| violations of promise 4 | **806,208** | **100,521** | 0 |
+| reads that failed with a box and a copy in reach | **0.93%** | **0.80%** | 0.01% |
+| median wait when calm, ms | 3.8 | 6.2 | |
+| live p99 when calm | **4,588** | **231** | 25 |
+| the same, of reads served while their machine lost under 5% | **82** | **126** | |
+| in the worst 5 s of the cut | **failed** | **3,506** | 150 |
+| just after the heal | **failed** | **2,425** | 500 |
+| every probe served everywhere in 10 s | **no** | **no** | yes |
+| p99 of publishes, faults included, s | **2.9** | **4.0** | 1 |
+| the median box and the largest, MB that can't be reclaimed | 132, **1,030** | 95, **273** | 150 |
+| a calm box's messages a second, and share of a core | 289, 14% | **81, 5.4%** | 60, 3% with few readers |
+| measured from outside when calm: CPU of the median machine, and the busiest | 59%, 80% | 50%, 66% | |
+| memory, with the page cache | 54%, 81% | 32%, 48% | |
+
+Both builds had [bounds at a starved box](a-starved-box.md#taken-back) that this one lacks, so it may fail more.
+Most failures were on robbed machines, whose boxes refuse reads until the theft ends. Without theft the p99 would still miss: 1.7% of calm reads leave their site in the first run, and 28% in the second.
+Three of 4,000 collapsed, and 400 boxes on machines that lost 4% broke no promise, with a calm p99 of 39 ms.
+
+## The eighth table: the whole target, with `1a950c4d`
+
+An independent check made this run, on 225 machines. It collapsed in the warmup: machines began to fail over a tenth of their reads at 20 s, first robbed ones, and then any with little idle time.
+
+**From the trial to the last summary took 484 s. The limit is about 150:** the trial's 20, the limits below, and 105 s of reads. The shares are the kernel's counts, and "sending" is its interrupts. "Waiting" is the time in which some task did.
+
+|stage, s|half|90%|last|the limit, and how it is counted|up to 90%: computing, in the kernel, sending, stolen, idle|waiting for a core, a disk|why the last were last|
+|---|--:|--:|--:|---|---|---|---|
+|making the reads|13|17|25|2.5: the same work on all cores|12, 7, 0, 1, 79%|1, 0%|17% stolen|
+|joining|31|35|39|0.5: 144 handshakes of 1 ms and 4,000 entries of 20 µs a box, on 1,800 cores|17, 19, 5, 11, 48%|30, 1%|35% stolen; all join through one box, and 13,860 tries failed|
+|preloading 143 GB, by 41 machines|179|182|201|10: each box applies 200,000 records of 20 µs, and a publish costs 4.5 ms|29, 14, 3, 5, 49%|25, 2%|52% stolen|
+|flushing|20|20|20|13: fixed waits|4, 5, 2, 4, 86%|4, 0%|none|
+|playing|123|134|146|105: the clock|27, 25, 6, 8, 34%|46, 3%|43% stolen, and reads still held|
+
+What the preload's idle time waited for was not measured. Its leader used one core.
+
+|playing|a machine's failed reads: half, 90%, last|a read in the middle 5 s: typical, slowest 1%, ms|up to 90%, as above|waiting|the last tenth: stolen, idle|
+|---|---|---|---|---|---|
+|0 to 30 s|0, 0, 26%|19, 1,344|16, 16, 4, 9, 55%|22, 4%|40, 24%|
+|30 to 60 s|0.1, 16, 86%|35, failed|28, 27, 6, 9, 30%|48, 4%|26, 8%|
+|60 to 105 s|13, 64, 89%|549, failed|36, 33, 7, 6, 18%|64, 2%|19, 4%|
+
+|a read at 60 to 80 s, at a box that was well, unrobbed and seldom queued for a core (1,242 sampled, so rough)|share|typical, ms|slowest 1%|the limit|
+|---|--:|--:|--:|---|
+|on the box|37%|0.6|270|0.1: a wake-up and a send|
+|in the site|41%|5.3|260|2: the site's round trip|
+|in another site|22%|44|2,160|4 to 82: that, and one to a copy|
+
+**Cores were what was short.** No uplink was over 60% full, and disks kept tasks waiting 2% of the time. A box took 18% of a core, where the limit is 2.6% (100 reads of 235 µs, and 50 records of 40).
+It sent 500 messages a second, three quarters of them chunks, asks and relays.
+
+Four things made the collapse, and each now shows on one machine:
+
+1. A late box took on reads without bound. 229 boxes passed 400 MB. In their dumps 52% of all goroutines waited for the fetcher's lock, which adds nothing to the lag that the gate went by.
+2. The leader's log waited behind its readers' locks, and it kept the lead. Publishes took up to 27 s, and a third of the boxes lost freshness.
+3. A stadium of 136 boxes failed as one, and had 31% of the failures.
+4. Well boxes waited seconds for starved holders: their far reads' p99 went from 200 ms to 5,380.
+
+The lab kept a machine tipped, too. Its player went from 0.6 to 1.8 cores on retries, and `plan` dealt machines 1,143 to 2,348 reads a second.
