@@ -98,6 +98,7 @@ func (c *client) read(b *harness.Box, a ask) judge.Read {
 	if c.s3 {
 		url = b.S3URL + "/" + a.name
 		check = flawOfS3
+		r.S3 = true
 	}
 	if a.head {
 		r.Method = http.MethodHead

@@ -144,6 +144,7 @@ func (tr *bucketTrial) visit(c *client, b *harness.Box, v visit) judge.Visit {
 	request := v.request(b)
 	r := judge.Visit{Door: v.door, Pass: v.pass, Accepts: v.accepts, Read: judge.Read{
 		Client: c.id, Memory: c.memory, Name: v.name, Box: b.Name, Method: request.Method, Pinned: v.pinned, Range: request.Header.Get("Range")}}
+	r.S3 = v.door == "s3"
 	if seen := c.seen[v.name]; seen != 0 && v.pinned == 0 && c.memory == judge.ETag {
 		r.Least = seen
 		request.Header.Set("If-None-Match", c.tags[v.name])

@@ -384,7 +384,7 @@ func (j *judge) judgeVisibility(op *Op, m *memory) {
 			j.fail("whole", cantFinish, op, "no one copy was in reach throughout")
 		}
 	}
-	if !answered && (j.mayBeOvertaken(op) || j.mayBeUnconfirmed(op, d, during) || op.Status == 412 && isBareRange(op)) {
+	if !answered && (j.mayBeOvertaken(op) || j.mayBeUnconfirmed(op, d, during) || j.mightJoin(op, d, during) || op.Status == 412 && isBareRange(op)) {
 		return // judgeRange holds the last
 	}
 	if d.version == nil || j.holds(rule, answered && number >= d.number || !answered && d.pastDeletion) {

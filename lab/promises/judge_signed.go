@@ -32,8 +32,27 @@ func (j *judge) mayBeUnconfirmed(op *Op, d debt, during span) bool {
 }
 
 // isBareRange is whether a read is a signed range, not from the start, that nothing ties to a version.
-func isBareRange(op *Op) bool {
-	return op.Signer != "" && op.Range != "" && !strings.HasPrefix(op.Range, "bytes=0-") && op.Began == 0 && op.Exact == 0
+func isBareRange(op *Op) bool { return op.Signer != "" && isLaterAndUnpinned(op) }
+
+func isLaterAndUnpinned(op *Op) bool {
+	return op.Range != "" && !strings.HasPrefix(op.Range, "bytes=0-") && op.Began == 0 && op.Exact == 0
+}
+
+// mightJoin is whether an unpinned later range by S3 was refused since the version owed might not go with the rest of its download:
+// a fault hides a newer one, or its box has lately given the start of an earlier one, marked stale.
+func (j *judge) mightJoin(op *Op, d debt, during span) bool {
+	const staleStartLife = 120
+	if !op.S3 || !isLaterAndUnpinned(op) || d.version == nil {
+		return false
+	}
+	isReplaced := func(number uint64) bool {
+		return slices.ContainsFunc(j.versions[op.Name], func(v *version) bool { return v.number > number && v.began() < op.T1 })
+	}
+	isStaleStart := func(s *Op) bool {
+		isOfDownload := s.S3 && s.Box == op.Box && s.Name == op.Name && (s.Kind == "head" || s.Range != "")
+		return isOfDownload && s.Stale && s.T0 < op.T1 && s.T1 > op.T0-staleStartLife && isReplaced(s.Version)
+	}
+	return op.Status == 503 && !j.calm(during) && isReplaced(d.number) || op.Status == 412 && slices.ContainsFunc(j.Ops, isStaleStart)
 }
 
 // judgeRange requires 412 where it is surely due, and allows it only where it may be.

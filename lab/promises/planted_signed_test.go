@@ -74,6 +74,7 @@ var signedPlants = []plant{
 	planted("unspliced", knownRange, "or in a bucket where others expire", overwrites(liveBucket+"/y", 290, -5, refusedRange)),
 	planted("visible", broken, "a first part is refused", overwrites("main/y", 230, 1, Op{Status: 412}.signed(byReadersKey, "bytes=0-99"))),
 	planted("visible", broken, "or an unsigned range", overwrites("main/y", 230, 1, Op{Status: 412}.signed("", laterPart))),
+	planted("old-served", broken, "or a first range in a cut", answers(150, "main/x", unavailable.signed("", "bytes=0-99"))),
 	planted("dated", broken, "two versions share a date", asksAt(50, "list", "main/x", dated(5, 5))),
 	planted("dated", broken, "a date changes", asksAt(50, "list", "main/x", dated(5, 6), dated(5, 7))),
 
@@ -92,6 +93,7 @@ func TestRightAnswersToSignedReadsAndAbandonedWritesAreNotBlamed(t *testing.T) {
 	requireNoBlame(t, map[string]func(*planter){
 		"a publisher is refused in a cut":                answers(150, "main/x", unavailable.signed(byPublishersKey, "")),
 		"a read-only key gets the old version there":     answers(150, "main/x", served(2).stale().signed(byReadersKey, "")),
+		"a bare later range gets no old version there":   answers(150, "main/x", unavailable.signed("", laterPart)),
 		"a range is refused after an overwrite":          overwrites("main/y", 299, 100, refusedRange),
 		"but not by a bucket that doesn't pin ranges":    overwrites(unpinnedNames[0], 230, 1, servedRange),
 		"an abandoned rollback is the last release":      leavesRollback(8),

@@ -17,8 +17,8 @@ import (
 const (
 	// maxStaleStarts is one for each connection that a box can hold, in about 2 MB.
 	maxStaleStarts = 12_000
-	// staleStartLife is how long a download may pause, and still be known.
-	staleStartLife = 15 * time.Minute
+	// staleStartLife is how long after its last stale answer a download is known. Tools give up sooner.
+	staleStartLife = 2 * time.Minute
 )
 
 // staleStarts are keyed by a hash of the client and the name.
@@ -48,7 +48,7 @@ func (c *call) followDownload(answer *api.Answer) error {
 	switch {
 	case goesOn && start.root != answer.Record.Root:
 		return object.Refuse(object.ConditionFailed, "this download of %s began with an older version, so this range would join two; begin it again", c.name)
-	case goesOn || answer.Stale && !c.asksForLaterRange():
+	case answer.Stale && (goesOn || !c.asksForLaterRange()):
 		c.staleStarts.Add(key, staleStart{root: answer.Record.Root, used: time.Now()})
 	case isKnown:
 		c.staleStarts.Remove(key)

@@ -142,7 +142,7 @@ func (j *judge) origin(v *Visit) {
 	justBroke := v.Status == http.StatusBadGateway && slices.ContainsFunc(j.Fetches, func(f Fetch) bool {
 		return f.Broken && j.Writes[f.Write-1].Name == v.Name && (Span{v.From - VisibleIn, v.To}).has(f.At)
 	})
-	if exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && !justBroke {
+	if exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && !justBroke && !j.followsStaleStart(&v.Read) {
 		j.require(Origin, v.served() && !v.Broken, v.From, "%v failed with nothing broken", v)
 	}
 	for _, w := range writes {

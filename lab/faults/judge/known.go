@@ -16,7 +16,7 @@ const (
 // refusal judges a read that failed, though the version due could be had. A known bug's symptom is filed under its name.
 func (j *judge) refusal(r *Read, due *Write, during Span) {
 	const what = "%v failed, and could have had %v"
-	allowed := j.mayFail(r, due, during, j.cookieRulesOut) || j.catchingUp(r)
+	allowed := j.mayFail(r, due, during, j.cookieRulesOut) || j.catchingUp(r) || j.mightJoin(r, due, during)
 	var bug KnownBug
 	switch {
 	case allowed || r.Status != http.StatusServiceUnavailable:

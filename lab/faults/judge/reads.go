@@ -131,10 +131,7 @@ func (j *judge) mayFail(r *Read, due *Write, during Span, rulesOut func(*Read, *
 	if j.serviceOutOfReach(r, during) || r.Confirmed && r.Status == http.StatusServiceUnavailable {
 		return true
 	}
-	mayBeReplaced := slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
-		return w.Kind == Put && !w.Refused() && w.From <= r.To && (w.Version == 0 || w.Version > due.Version)
-	})
-	if !mayBeReplaced {
+	if !j.mayBeReplacedBy(r, due.Version) {
 		return false
 	}
 	// Nothing from before a deletion stands in for a version that is out of reach. What came before a released version does.

@@ -106,6 +106,8 @@ type Read struct {
 	Span
 	Method, Range string `json:",omitempty"`
 	Pinned        uint64 `json:",omitempty"`
+	// S3 is set for a read at that port. None pins its range by If-Match.
+	S3 bool `json:",omitempty"`
 	// Confirmed is set for an S3 read that a publisher's key signed. It gets what is current, or 503.
 	Confirmed bool `json:",omitempty"`
 	// Least is the version that the request's own header or ETag demanded.

@@ -43,3 +43,28 @@ func TestAPublishersSignedReadIsCurrentOrRefused(t *testing.T) {
 		"old, and marked, in a cut": {Confirmed, signed(Read{Status: 200, Version: 5, Content: 1, Stale: true}, cutOffS2)},
 	})
 }
+
+func TestOnlyABareLaterRangeByS3MayBeRefusedAndOnlyWhereItMightJoinTwoVersions(t *testing.T) {
+	answered := func(answer Read, changes ...func(*Record)) func(*Record) {
+		return func(r *Record) {
+			secondRead(r, answer)
+			for _, change := range changes {
+				change(r)
+			}
+		}
+	}
+	staleStart := func(r *Record) {
+		r.Outages = []Outage{{What: "cut", Sites: []string{"s2"}, Span: at(18, 25)}}
+		head := Read{Client: 2, S3: true, Method: "HEAD", Name: "a/b", Box: "s2-0", Span: at(23, 24), Status: 200, Version: 5, Stale: true}
+		r.Reads = append(r.Reads, head)
+	}
+	const later = "bytes=5-9"
+	play(t, blameless, map[string]scene{
+		"in a cut that hides a newer version": {"", answered(Read{S3: true, Range: later, Status: 503}, cutOffS2)},
+		"the first range":                     {Visible, answered(Read{S3: true, Range: "bytes=0-4", Status: 503}, cutOffS2)},
+		"at the HTTP port":                    {Visible, answered(Read{Range: later, Status: 503}, cutOffS2)},
+		"with no fault":                       {Visible, answered(Read{S3: true, Range: later, Status: 503})},
+		"412 after a stale start":             {"", answered(Read{S3: true, Range: later, Status: 412}, staleStart)},
+		"412 after none":                      {Visible, answered(Read{S3: true, Range: later, Status: 412}, cutOffS2)},
+	})
+}

@@ -1,0 +1,42 @@
+package judge
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+// staleStartLife is how long after a stale answer an S3 download may still be going on.
+const staleStartLife = 2 * time.Minute
+
+// isBareLaterRange reports whether an S3 tool would join a read's bytes to others, whatever their version.
+func (r *Read) isBareLaterRange() bool {
+	return r.S3 && r.Pinned == 0 && r.Range != "" && !strings.HasPrefix(r.Range, "bytes=0-")
+}
+
+// mightJoin reports whether a bare later range was refused because the version due might not have gone with the rest of its download.
+func (j *judge) mightJoin(r *Read, due *Write, during Span) bool {
+	hidesNewer := r.Status == http.StatusServiceUnavailable && !j.calm(during) && j.mayBeReplacedBy(r, due.Version)
+	return r.isBareLaterRange() && hidesNewer || j.followsStaleStart(r)
+}
+
+// followsStaleStart reports whether a bare later range got 412 at a box that had lately given the start
+// of an earlier version, marked stale. The box can't tell the clients apart, since they have one address.
+func (j *judge) followsStaleStart(r *Read) bool {
+	if !r.isBareLaterRange() || r.Status != http.StatusPreconditionFailed {
+		return false
+	}
+	isStart := func(s Read) bool {
+		isOfDownload := s.S3 && s.Box == r.Box && s.Name == r.Name && (s.Method == http.MethodHead || s.Range != "")
+		return isOfDownload && s.Stale && s.overlaps(Span{r.From - staleStartLife, r.To}) && j.mayBeReplacedBy(r, s.Version)
+	}
+	return slices.ContainsFunc(j.Reads, isStart) || slices.ContainsFunc(j.Visits, func(v Visit) bool { return isStart(v.Read) })
+}
+
+// mayBeReplacedBy reports whether a put may have replaced a version of a read's name before the read ended.
+func (j *judge) mayBeReplacedBy(r *Read, version uint64) bool {
+	return slices.ContainsFunc(j.writes[r.Name], func(w *Write) bool {
+		return w.Kind == Put && !w.Refused() && w.From <= r.To && (w.Version == 0 || w.Version > version)
+	})
+}
