@@ -147,6 +147,8 @@ func unsentDirectives(h http.Header, received time.Time) string {
 type stored struct {
 	object.Origin
 	cacheControl string
+	// mayBeOutdated is set if it is only the record's, since the box has no memory of what was said.
+	mayBeOutdated bool
 }
 
 // confirms reports whether a 304 is about the stored copy, and agrees with all that is kept with
@@ -159,6 +161,10 @@ func confirms(h http.Header, rec *object.Record, last stored, received time.Time
 	contentType, meta, err := keptHeaders(h, received)
 	if err != nil || contentType != "" && contentType != rec.ContentType {
 		return false
+	}
+	_, hasLifetime := directives(last.cacheControl).maxAge()
+	if last.mayBeOutdated && hasLifetime && h.Get("Cache-Control") == "" && len(h["Expires"]) == 0 {
+		return false // the origin may have shortened it
 	}
 	updated := map[string]string{}
 	maps.Copy(updated, rec.Meta)
@@ -196,6 +202,7 @@ func refreshed(last stored, h http.Header, received time.Time) (stored, time.Dur
 		h.Set("Last-Modified", last.LastModified)
 	}
 	next := last
+	next.mayBeOutdated = false
 	_, meta, _ := keptHeaders(h, received) // confirms has had no error
 	next.cacheControl = cmp.Or(meta[object.MetaCacheControl], last.cacheControl)
 	if directivesToCDNs(h) != "" {

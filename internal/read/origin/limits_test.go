@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -22,6 +24,13 @@ type boundless struct{ frozen }
 
 func (boundless) Usage(string) (usedBytes, quotaBytes int64) { return 0, 0 }
 
+// readerOf is a Reader that can pull, and has no peers.
+func readerOf(cfg Config) *Reader {
+	r := &Reader{cfg: cfg, limits: map[string]*limits{}}
+	r.sentAgain, _ = lru.New[object.UploadID, stored](rememberedNames)
+	return r
+}
+
 // pullerOf fetches for bucket "old".
 func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, key string, box roster.Box) error {
 	server := httptest.NewServer(origin)
@@ -30,10 +39,7 @@ func pullerOf(t *testing.T, origin http.HandlerFunc) func(ctx context.Context, k
 	if err := box.Configure(t.Context(), "old", object.BucketChange{Origin: &server.URL}); err != nil {
 		t.Fatal(err)
 	}
-	r := &Reader{
-		cfg:    Config{Ledger: boundless{frozen{Box: box}}, Publisher: box, Log: slog.New(slog.DiscardHandler)},
-		limits: map[string]*limits{},
-	}
+	r := readerOf(Config{Ledger: boundless{frozen{Box: box}}, Publisher: box, Log: slog.New(slog.DiscardHandler)})
 	return func(ctx context.Context, key string, box roster.Box) error {
 		_, err := r.limited(ctx, question{name: object.Name("old/" + key)}, asker{box: box})
 		return err
@@ -132,7 +138,7 @@ func TestAFloodOfQueriesIsHeldToItsRateAndStopsNoPlainKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &Reader{cfg: Config{Ledger: boundless{frozen{Box: box}}, Publisher: box}, limits: map[string]*limits{}}
+	r := readerOf(Config{Ledger: boundless{frozen{Box: box}}, Publisher: box})
 	r.limitsOf("old").newQueries.all.perSecond = 0.001 // so that the test's own time earns nothing
 	fetched := 0
 	for i := range queryBurst {

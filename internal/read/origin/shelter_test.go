@@ -52,7 +52,7 @@ func (s *shelf) has(name object.Name) bool {
 func fetchClips(t *testing.T, clips int) (gone int) {
 	const readerTime = 300 * time.Millisecond
 	bucket := new(shelf)
-	r := &Reader{cfg: Config{Ledger: boundless{frozen{Box: apitest.New()}}, Publisher: bucket}, limits: map[string]*limits{}}
+	r := readerOf(Config{Ledger: boundless{frozen{Box: apitest.New()}}, Publisher: bucket})
 	found := make(chan bool)
 	for i := range clips {
 		go func() {
