@@ -304,9 +304,9 @@ func (g *guard) reconsider(ctx context.Context, q *api.Query) error {
 		}
 	}
 	if q.IsResolved && (!isFresh || q.Excerpt != nil) {
-		// By its own catalogue, the box must not tell a client that has no right that a name has changed.
-		err := api.CheckView(ctx, g.next, q)
-		if api.AsOutdated(err) != nil || err != nil && q.Excerpt != nil {
+		// All of a bucket's names get one answer, so a client that has no right can't learn that one has changed.
+		whole := api.Query{Name: object.Name(q.Name.Bucket() + "/"), Host: q.Host, Excerpt: q.Excerpt, Proof: q.Proof}
+		if err := api.CheckView(ctx, g.next, &whole); err != nil {
 			return err
 		}
 	}

@@ -236,3 +236,21 @@ func TestABoxThatIsCatchingUpRefusesNoReadByASettingThatHasEnded(t *testing.T) {
 		}
 	}
 }
+
+// A tooLate reader has been told that its box's settings are old, and notes which names it is asked about.
+type tooLate struct{ asked []object.Name }
+
+func (r *tooLate) Open(_ context.Context, q api.Query) (api.Answer, error) {
+	r.asked = append(r.asked, q.Name)
+	return api.Answer{}, object.ErrTooFarBehind
+}
+
+func TestABoxThatKnowsItsSettingsToBeOldCallsNoNamePrivateAndAsksAboutNone(t *testing.T) {
+	g, _ := newGate()
+	g.cfg.Fresh = func(context.Context) bool { return false }
+	next := new(tooLate)
+	_, err := g.Guard(next, nil).Open(t.Context(), api.Query{Name: "paid/a", IsResolved: true})
+	if object.AsRefusal(err).Reason != object.NotNow || len(next.asked) != 1 || next.asked[0] != "paid/" {
+		t.Errorf("it asked about %v, and gave %v", next.asked, err)
+	}
+}
