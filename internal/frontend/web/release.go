@@ -89,6 +89,9 @@ func (fe *Frontend) serveRelease(w http.ResponseWriter, r *http.Request, path st
 	default:
 		done, err = fe.deploy(ctx, bucket, offered, request)
 	}
+	if err == nil {
+		err = fe.keepRemoved(ctx, bucket, done)
+	}
 	stop()
 	if err != nil {
 		return err
