@@ -62,6 +62,9 @@ func (l *Ledger) Met(box roster.Box) {
 	if len(l.Roster().Members()) <= 1 {
 		l.Seek(box)
 	}
+	if _, isListed := l.Roster().Lookup(box); !isListed {
+		l.follower.NoteUnlisted(box)
+	}
 	if l.replica.IsProvisional() {
 		l.forkDetector.Summon(box)
 	}

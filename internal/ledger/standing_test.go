@@ -76,3 +76,18 @@ func TestABoxThatIsBehindKeepsAskingATrustedOneThoughNobodyReads(t *testing.T) {
 		}
 	})
 }
+
+func TestABoxWithNoBeatAsksOneThatHasConnectedAndThatItsRosterLacks(t *testing.T) {
+	simulate(t, threeVotersAndAHolder, func(n *network) {
+		const newcomer = "t1"
+		n.SetFilter(func(from, to roster.Box, _ peer.Message) bool {
+			return from != loneHolder && to != loneHolder || from == loneHolder && to == newcomer
+		})
+		time.Sleep(time.Minute)
+		n.joinTrusted(newcomer, "new")
+		time.Sleep(10 * time.Second)
+		rec := n.publish(n.status().Leader, "maps/a")
+		n.at(loneHolder).Met(newcomer)
+		n.seen(10*time.Second, rec, []roster.Box{loneHolder})
+	})
+}
