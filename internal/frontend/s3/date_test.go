@@ -53,3 +53,13 @@ func TestABoxThatIsUnsureOfTheTimeRefusesAPresignedURLThatMayHaveExpired(t *test
 		}
 	}
 }
+
+func TestAnAnswersDateIsTheOneThatSignaturesAreTestedBy(t *testing.T) {
+	r := newRig(t)
+	r.box.Pass(time.Hour)
+	answer := must(r.server.Client().Get(r.server.URL + "/" + *r.bucket + "/goal"))
+	answer.Body.Close()
+	if got := r.publishSignedAt(must(http.ParseTime(answer.Header.Get("Date")))); got != http.StatusOK {
+		t.Errorf("a publish that was signed at the box's own date got %d", got)
+	}
+}

@@ -100,7 +100,8 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.repeating = fe.repeating
 	c.staleStarts = fe.staleStarts
 	w.Header().Set("X-Amz-Request-Id", c.id)
-	w.Header().Set("Cache-Control", "no-store") // an object's answer has its own
+	w.Header().Set("Date", c.Catalog.Now().UTC().Format(http.TimeFormat)) // Amazon's SDKs sign by it
+	w.Header().Set("Cache-Control", "no-store")                           // an object's answer has its own
 	if err := c.serveByOneView(); err != nil {
 		c.refuse(err)
 		reply.Linger(w, r, err)
