@@ -69,6 +69,8 @@ type surveyReply struct {
 	LastTrash int `cbor:"9,keyasint,omitempty"`
 	// IsReserved says that it has set the room aside.
 	IsReserved bool `cbor:"11,keyasint,omitempty"`
+	// IsTrashInTheWay says that it has not, and would have no room after the commit either.
+	IsTrashInTheWay bool `cbor:"20,keyasint,omitempty"`
 }
 
 // peers is what this trusted holder has last heard from each, itself included.
@@ -287,6 +289,7 @@ func (k *TrustedHolder) answerSurvey(ctx context.Context, question survey) (surv
 	}
 	reply := surveyReply{Floor: floor.Bytes(), Kept: kept.Bytes(), Trash: sound.Bytes(), Unsound: unsound.Bytes(), Cleared: cleared.Bytes(), Room: k.room()}
 	reply.IsReserved = isReserved
+	reply.IsTrashInTheWay = question.Reserve.Size > 0 && !isReserved && k.isTrashInTheWay(question.Reserve)
 	reply.Lost, reply.Losses = k.shelf.losses.since(question.Losses)
 	if len(question.Uploads) == 0 && question.Verify.Version == 0 {
 		reply.IsBehind = k.cfg.Ledger.Position() < question.Awaited || !k.cfg.Ledger.HasLeader()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
@@ -27,6 +28,8 @@ const (
 type reservation struct {
 	Upload object.UploadID `cbor:"1,keyasint"`
 	Size   int64           `cbor:"2,keyasint,omitempty"`
+	// IsStaged says that its commit won't make it readable, so no trash will make way for it.
+	IsStaged bool `cbor:"3,keyasint,omitempty"`
 }
 
 // reservations are the stages that this box has opened for other boxes' publishes.
@@ -82,9 +85,16 @@ func (k *TrustedHolder) reserve(r reservation) bool {
 	return false
 }
 
+// isTrashInTheWay reports whether an upload's copy would fit only in room that the trash won't give up.
+func (k *TrustedHolder) isTrashInTheWay(r reservation) bool {
+	usage := k.shelf.budget.Usage()
+	bytes := k.shelf.budget.Footprint(r.Size)
+	fitsOnlyThere := bytes <= k.room() && usage.Floor+usage.Kept+bytes > usage.Limit
+	return fitsOnlyThere && !k.wouldClearTrashFor(object.Record{Size: r.Size, Staged: r.IsStaged})
+}
+
 // reserveFirstCopy refuses a version that needs a trusted holder and has none. It gives the box that
-// has set room aside, if any has. One that has the room only in its trash, or is of an earlier
-// release, sets none aside.
+// has set room aside, if any has. One that has the room only in its trash sets none aside.
 func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Record) (roster.Box, error) {
 	if k.mayGoUnkept(draft) {
 		return "", nil
@@ -93,10 +103,15 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 	if err != nil {
 		return "", err
 	}
+	wanted := reservation{Upload: draft.Upload, Size: draft.Size, IsStaged: draft.Staged}
 	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
 	boxes := k.promptFirst(custody.RankTrustedHolders(others, reservationKey(draft.Upload)))
+	var blocked sync.Map // has the boxes whose trash is in the way
 	winner, _, losers := k.race(ctx, boxes, 0, func(ctx context.Context, box roster.Box) outcome {
-		reply, _ := k.ask(ctx, box, survey{Reserve: reservation{Upload: draft.Upload, Size: draft.Size}}) // ask notes a failure
+		reply, _ := k.ask(ctx, box, survey{Reserve: wanted}) // ask notes a failure
+		if reply.IsTrashInTheWay {
+			blocked.Store(box, true)
+		}
 		if reply.IsReserved {
 			return kept
 		}
@@ -108,7 +123,14 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 	if winner != "" {
 		return winner, nil
 	}
-	_, err = k.findRoom(ctx, draft) // by what they have just said
+	candidates, err = k.findRoom(ctx, draft) // by what they have just said
+	mayTakeIt := func(m roster.Member) bool {
+		_, isBlocked := blocked.Load(m.Box)
+		return !isBlocked && (m.Box != k.self.Box || !k.isTrashInTheWay(wanted))
+	}
+	if err == nil && !slices.ContainsFunc(candidates, mayTakeIt) {
+		return "", store.ErrTrashInTheWay
+	}
 	return "", err
 }
 

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// restPerReadable follows an adding up, for each file in the catalogue. It is about twenty times
-	// what that takes.
-	restPerReadable = 10 * time.Microsecond
+	// longestTrimRest bounds the rest after a trimming, whose time may have gone on a pause.
+	longestTrimRest = 30 * time.Second
 	// The trash's folder is counted again after recountInterval, and restPerTrashName for each name
 	// in it, which is about fifty times what that takes.
 	recountInterval  = 2 * time.Second
@@ -39,26 +38,24 @@ func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	room.Readable = custody.Space{Bytes: shares.Floor + shares.Kept - shares.Trash, Inodes: int64(k.cfg.Floor.Count() + k.shelf.Count())}
 	present := custody.Space{Bytes: shares.Limit, Inodes: shares.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
 	g := &k.trashGrace
-	var atStart custody.Space
 	if g.began.IsZero() {
 		g.began = time.Now()
 		g.savedLimit = k.shelf.trash.SavedLimit()
 		present = present.AtLeast(k.limitBeforeStart(room))
-		atStart = room.Trash
 	}
 	room.Limit = g.limits.Note(time.Since(g.began), present)
-	room.RecentBytes = g.sizes.Note(time.Since(g.began), atStart).Bytes
+	room.RecentBytes = g.sizes.Note(time.Since(g.began), custody.Space{}).Bytes
 	room.DemandRoom = k.shelf.budget.DemandRoom(room.Limit.Bytes)
 	return room
 }
 
 // limitBeforeStart is the saved limit. If there is none, as after an upgrade, it is the least that has
-// room for what is on the disk.
+// room for the trash beside what is readable.
 func (k *TrustedHolder) limitBeforeStart(room custody.TrashRoom) custody.Space {
 	if k.trashGrace.savedLimit != (custody.Space{}) || room.Trash.Bytes == 0 {
 		return k.trashGrace.savedLimit
 	}
-	return custody.Space{Bytes: room.Readable.Bytes + k.membership().demandRoom + room.Trash.Bytes}
+	return custody.Space{Bytes: k.addUpReadable().Bytes + k.membership().demandRoom + room.Trash.Bytes}
 }
 
 func (k *TrustedHolder) saveTrashLimit(room custody.TrashRoom) {
@@ -71,18 +68,17 @@ func (k *TrustedHolder) saveTrashLimit(room custody.TrashRoom) {
 	}
 }
 
-// addUpReadable gives what this box's copies of readable versions take, and how many files it has
-// looked at. It is never too high.
-func (k *TrustedHolder) addUpReadable() (sum custody.Space, looks int) {
+// addUpReadable gives what this box's copies of readable versions take. It needs k.trimming, so
+// that none is counted as trash too.
+func (k *TrustedHolder) addUpReadable() (sum custody.Space) {
 	for f := range k.cfg.Ledger.ReadableFiles() {
-		looks++
 		bytes := k.shelf.budget.Footprint(f.Size)
 		_, isKeptHere := k.shelf.look(f.Upload)
 		if isKeptHere || k.cfg.Floor.Charge(f.Upload) >= max(1, bytes) {
 			sum = sum.Plus(custody.Space{Bytes: bytes, Inodes: 1})
 		}
 	}
-	return sum, looks
+	return sum
 }
 
 // trimTrash keeps the trash to its share and its lifetime.
@@ -90,7 +86,7 @@ func (k *TrustedHolder) trimTrash(ctx context.Context) {
 	for {
 		select {
 		case <-k.trimWake:
-			sleep.For(ctx, k.trimOnce())
+			sleep.For(ctx, min(restFactor*k.trimOnce(), longestTrimRest))
 		case <-ctx.Done():
 			return
 		}
@@ -111,7 +107,8 @@ func (k *TrustedHolder) trimSoon() {
 	}
 }
 
-func (k *TrustedHolder) trimOnce() (rest time.Duration) {
+// trimOnce gives the time that it took to add up what is readable.
+func (k *TrustedHolder) trimOnce() (took time.Duration) {
 	defer k.trimming.Take()()
 	k.collectLocked() // so that no version is judged by some of its parts
 	if k.shelf.trash.Refresh() != nil {
@@ -119,14 +116,15 @@ func (k *TrustedHolder) trimOnce() (rest time.Duration) {
 	}
 	room := k.trashRoom()
 	k.saveTrashLimit(room)
-	looks := 0
 	if !room.Share().Covers(room.Trash) {
-		room.Readable, looks = k.addUpReadable()
+		began := time.Now()
+		room.Readable = k.addUpReadable()
+		took = time.Since(began)
 	}
 	k.applyTrashRule(room, 0)
 	withinShare := custody.Space{Bytes: min(k.shelf.trash.Size().Bytes, room.Share().Bytes)}
 	k.trashGrace.sizes.Note(time.Since(k.trashGrace.began), withinShare)
-	return time.Duration(looks) * restPerReadable
+	return took
 }
 
 // applyTrashRule deletes what the rule gives up, and reports whether there was any. It needs k.trimming.
@@ -153,34 +151,47 @@ func (k *TrustedHolder) applyTrashRule(room custody.TrashRoom, wantedBytes int64
 // reports whether it has. The bytes can't be stored first, so rehearse must fetch and check them
 // all, without storing them, before any file goes.
 func (k *TrustedHolder) clearTrashFor(rec object.Record, rehearse func() error) bool {
-	if k.trashInTheWayOf(rec) == 0 || rehearse() != nil {
+	if k.lackingFor(rec) == 0 || !k.wouldClearTrashFor(rec) || rehearse() != nil {
 		return false
 	}
 	defer k.trimming.Take()()
-	k.collectLocked()
-	wanted := k.trashInTheWayOf(rec)
-	if wanted == 0 || k.shelf.trash.Refresh() != nil {
-		return false
-	}
-	room := k.trashRoom()
-	room.Readable, _ = k.addUpReadable()
-	return k.applyTrashRule(room, wanted)
+	room, wanted := k.trashInTheWayOf(rec)
+	return wanted > 0 && k.applyTrashRule(room, wanted)
 }
 
-// trashInTheWayOf is the bytes that the trash must give up for a copy. It is zero if that would not
-// make it fit, if the box is over its limit without it, or if an upload is in the way too.
-func (k *TrustedHolder) trashInTheWayOf(rec object.Record) int64 {
+func (k *TrustedHolder) wouldClearTrashFor(rec object.Record) bool {
+	defer k.trimming.Take()()
+	_, wanted := k.trashInTheWayOf(rec)
+	return wanted > 0
+}
+
+// lackingFor is the bytes by which a copy doesn't fit. It is zero if the trash has too few, or the
+// box is over its limit without it.
+func (k *TrustedHolder) lackingFor(rec object.Record) int64 {
 	shares := k.shelf.budget.Shares()
 	bytes := k.shelf.budget.Footprint(rec.Size)
 	lacking := shares.Floor + shares.Kept + bytes - shares.Limit
-	if lacking <= 0 || lacking > min(bytes, shares.Trash) || rec.Staged && !k.cfg.Ledger.IsReadable(rec.Version) {
+	if lacking > min(bytes, shares.Trash) {
 		return 0
 	}
-	readable, _ := k.addUpReadable()
-	if readable.Bytes+shares.Trash < shares.Floor+shares.Kept {
-		return 0
+	return max(0, lacking)
+}
+
+// trashInTheWayOf gives the bytes that the trash must give up for a copy. That is none if the copy
+// is not readable, or anything else on the disk is not. It needs k.trimming.
+func (k *TrustedHolder) trashInTheWayOf(rec object.Record) (room custody.TrashRoom, wantedBytes int64) {
+	k.collectLocked()
+	if k.shelf.trash.Refresh() != nil || rec.Staged && !k.cfg.Ledger.IsReadable(rec.Version) {
+		return room, 0
 	}
-	return lacking
+	readable := k.addUpReadable()
+	wantedBytes = k.lackingFor(rec)
+	room = k.trashRoom()
+	if room.Readable.Bytes > readable.Bytes {
+		return room, 0
+	}
+	room.Readable = readable
+	return room, wantedBytes
 }
 
 // tendTrash follows what an operator or a failing disk does to the trash's folder.

@@ -127,6 +127,7 @@ func New(cfg Config) *TrustedHolder {
 	k.peers.of = map[roster.Box]peerState{}
 	k.trimWake = make(chan struct{}, 1)
 	k.trimming = turn.New()
+	k.trashGrace.sizes.Note(0, k.shelf.trash.Size()) // before any more has come
 	k.reproving = make(chan struct{}, 1)
 	k.reservations.stages = map[object.UploadID]reservedStage{}
 	k.work.init()

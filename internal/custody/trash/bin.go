@@ -35,12 +35,14 @@ type Bin struct {
 	count int
 	// unsynced have notes that are yet to be synced, and added are those for TakeNew.
 	unsynced, added []File
+	// unwritten has the notes that the disk has yet to take.
+	unwritten map[File]Note
 }
 
 // Open finds the trash on a disk, and charges it to the budget. On a disk that fails, it finds none
 // until the next Recount.
 func Open(disk store.Disk, budget *store.Budget) *Bin {
-	b := &Bin{disk: disk, budget: budget, changing: turn.New()}
+	b := &Bin{disk: disk, budget: budget, changing: turn.New(), unwritten: map[File]Note{}}
 	b.index.open(disk)
 	if b.Recount() != nil {
 		_, _ = store.ListAtStart(disk, Dir) // which sets a damaged folder aside
@@ -110,10 +112,8 @@ func (b *Bin) Add(f File, note Note, atBest Condition, rename func(to string) er
 		return err
 	}
 	b.charge(b.spaceOf(f), 1)
-	if len(note) > 0 && b.writeNote(f, note) {
-		b.charge(noteSpace, 0)
-	} else {
-		note = nil
+	if len(note) > 0 {
+		_ = b.writeNote(f, note) // SyncNotes tries again
 	}
 	b.index.put(Finding{File: f, Condition: min(atBest, note.Condition())})
 	b.queue.add(f)
@@ -172,6 +172,9 @@ func (b *Bin) dropNote(f File) {
 	if b.disk.Remove(f.notePath()) == nil {
 		b.refund(noteSpace, 0)
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.unwritten, f)
 }
 
 // Walk visits the files, in no order, until visit returns false. It holds no lock meanwhile.

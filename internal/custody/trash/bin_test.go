@@ -141,6 +141,22 @@ func TestAFileWhoseDamageCannotBeRecordedIsNotCountedOn(t *testing.T) {
 	}
 }
 
+func TestANoteThatAFullDiskRefusedIsWrittenOnceThereIsRoom(t *testing.T) {
+	disk := storetest.New(1000)
+	mount := disk.Mount()
+	b := open(t, mount)
+	_ = write(mount, "other/file", string(make([]byte, 997)))
+	f := fileNumbered(1)
+	add(t, b, f, noteByRule("a/b"))
+	b.SyncNotes()
+	disk.Delete("other/")
+	b.SyncNotes()
+	disk.LosePower(true)
+	if note := disk.Files(f.notePath())[f.notePath()]; !slices.Equal(note, noteByRule("a/b")) || b.budget.Trash() != 3+NoteBytes {
+		t.Errorf("its note is %q, and it is charged %d bytes", note, b.budget.Trash())
+	}
+}
+
 func TestOnlyAFileThatSomebodyElseDeletedCountsAsTakenAway(t *testing.T) {
 	disk := storetest.New(1 << 20)
 	b := open(t, disk.Mount())

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"regexp"
 	"time"
 
@@ -21,6 +23,9 @@ const (
 	clearedLine = "erased: not by a publisher\n"
 	// maxNoteSyncs is how many notes are synced at once.
 	maxNoteSyncs = 32
+	// maxUnwritten bounds the notes that wait for a full disk, to a few megabytes. The bytes are
+	// worth keeping without them.
+	maxUnwritten = 1 << 14
 )
 
 // A Condition is how good a file is. A trusted holder that has a Sound one replaces the others.
@@ -97,6 +102,12 @@ func (n Note) whole() string {
 
 // Note is empty if a file has none that can be read.
 func (b *Bin) Note(f File) Note {
+	b.mu.Lock()
+	unwritten := b.unwritten[f]
+	b.mu.Unlock()
+	if unwritten != nil {
+		return unwritten
+	}
 	stamp, err := b.disk.Stat(f.notePath())
 	note := make(Note, min(stamp.Bytes, NoteBytes))
 	if err != nil || store.ReadFull(b.disk, f.notePath(), note, 0) != nil {
@@ -105,22 +116,47 @@ func (b *Bin) Note(f File) Note {
 	return note
 }
 
-// writeNote reports whether there is now such a file, even if the disk took none of its bytes.
-func (b *Bin) writeNote(f File, note Note) (isMade bool) {
-	out, err := b.disk.Create(f.notePath())
-	if err != nil {
-		return false
+// writeNote needs b.changing.
+func (b *Bin) writeNote(f File, note Note) error {
+	out, err := b.disk.Edit(f.notePath()) // as a try on a full disk leaves it
+	if errors.Is(err, fs.ErrNotExist) {
+		out, err = b.disk.Create(f.notePath())
+		if err == nil {
+			b.charge(noteSpace, 0)
+		}
 	}
-	_, _ = out.WriteAt(note[:min(len(note), NoteBytes)], 0) // the scrub finds what it says
-	_ = out.Close()
+	if err == nil {
+		note = note[:min(len(note), NoteBytes)]
+		_, err = out.WriteAt(note, 0)
+		err = errors.Join(err, out.Truncate(int64(len(note))), out.Close())
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.unsynced = append(b.unsynced, f)
-	return true
+	if err == nil {
+		delete(b.unwritten, f)
+		b.unsynced = append(b.unsynced, f)
+	} else if len(b.unwritten) < maxUnwritten {
+		b.unwritten[f] = note
+	}
+	return err
 }
 
-// SyncNotes syncs the latest notes together, so that they share the file system's commits.
+func (b *Bin) retryNotes() {
+	defer b.changing.Take()()
+	b.mu.Lock()
+	unwritten := maps.Clone(b.unwritten)
+	b.mu.Unlock()
+	for f, note := range unwritten {
+		if b.writeNote(f, note) != nil {
+			return
+		}
+	}
+}
+
+// SyncNotes writes the notes that the disk had refused, and syncs the latest together, so that they
+// share the file system's commits.
 func (b *Bin) SyncNotes() {
+	b.retryNotes()
 	b.mu.Lock()
 	files := b.unsynced
 	b.unsynced = nil
@@ -136,5 +172,5 @@ func (b *Bin) SyncNotes() {
 			return errors.Join(note.Sync(), note.Close())
 		})
 	}
-	_ = syncs.Wait() // the bytes are worth keeping without them
+	_ = syncs.Wait() // the scrub finds any that a power cut spoils
 }

@@ -83,7 +83,7 @@ func (s *step) outgrowsRows(c *Command, added int64) bool {
 	return added > 0 && amended+added > max(s.quotaOf(c.Key, *c), u.Bytes)/leastBytes*rowsPerRecord
 }
 
-// takeFromDeploys follows a publisher's erasure of a link. If that was its file's last, no unfinished deploy
+// takeFromDeploys follows the erasure of a link, by a publisher or a rule. If that was its file's last, no unfinished deploy
 // may keep the bytes. One that goes on then finds the file missing, and sends it again.
 func (s *step) takeFromDeploys(link *object.Record) {
 	if s.Format < Format6 || link.Stored == 0 || s.Get(staged, nameKey(link.Name, link.Stored)) == nil {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -60,5 +61,21 @@ func TestALargeVersionsErasureTellsOfAllItsPartsAtOnce(t *testing.T) {
 	isAlone := func(c Change) bool { return !c.IsAmongParts }
 	if len(erased) != 4 || erased[0].Record.Version != version || len(erased[0].Parts) != 3 || slices.ContainsFunc(erased[1:], isAlone) {
 		t.Errorf("it tells of %+v", erased)
+	}
+}
+
+func TestWhatARuleErasesEndsByThatRuleThoughAnUnfinishedDeployHasIt(t *testing.T) {
+	for format, want := range map[Format]Ending{Format6: WrittenOff, Format7: EndedByNoPublisher} {
+		s := newSiteOf(t, format)
+		page := s.upload(OpStage, "page", 1, object.Condition{})
+		s.amendTo("interrupted", map[string]object.Version{"page": page.Version})
+		s.deploy(page.Version)
+		s.configure(object.BucketChange{ExpireAfterMs: new(time.Hour.Milliseconds())})
+		for range 3 {
+			s.wait(2 * time.Hour)
+			s.sweepAll()
+		}
+		s.abortStaging("interrupted")
+		same(t, "the page", s.endingOf(page), want)
 	}
 }
