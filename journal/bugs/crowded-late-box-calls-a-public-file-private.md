@@ -6,7 +6,7 @@
 
 **Cause.** The gate asked whether the name's view was current, and dropped a refusal, lest a stranger learn that the name had changed.
 
-**Fix.** It asks about the bucket alone, and passes the refusal on. So all of a bucket's names get 503 alike.
+**Fix.** It asks about the bucket alone, and passes the refusal on. So all of a bucket's names get 503 alike. That alone left two reads in twelve wrong: `CheckView` also took "no room to wait" for "the view is good". Any 503 now counts, for listings too.
 
 **Test.** `TestABoxThatKnowsItsSettingsToBeOldCallsNoNamePrivateAndAsksAboutNone`.
 

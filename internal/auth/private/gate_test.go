@@ -237,20 +237,25 @@ func TestABoxThatIsCatchingUpRefusesNoReadByASettingThatHasEnded(t *testing.T) {
 	}
 }
 
-// A tooLate reader has been told that its box's settings are old, and notes which names it is asked about.
-type tooLate struct{ asked []object.Name }
+// A tooLate reader can't vouch for its box's settings, and notes which names it is asked about.
+type tooLate struct {
+	refusal error
+	asked   []object.Name
+}
 
 func (r *tooLate) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	r.asked = append(r.asked, q.Name)
-	return api.Answer{}, object.ErrTooFarBehind
+	return api.Answer{}, r.refusal
 }
 
 func TestABoxThatKnowsItsSettingsToBeOldCallsNoNamePrivateAndAsksAboutNone(t *testing.T) {
 	g, _ := newGate()
 	g.cfg.Fresh = func(context.Context) bool { return false }
-	next := new(tooLate)
-	_, err := g.Guard(next, nil).Open(t.Context(), api.Query{Name: "paid/a", IsResolved: true})
-	if object.AsRefusal(err).Reason != object.NotNow || len(next.asked) != 1 || next.asked[0] != "paid/" {
-		t.Errorf("it asked about %v, and gave %v", next.asked, err)
+	for _, refusal := range []error{object.ErrTooFarBehind, object.Refuse(object.NotNow, "too many reads are waiting")} {
+		next := &tooLate{refusal: refusal}
+		_, err := g.Guard(next, nil).Open(t.Context(), api.Query{Name: "paid/a", IsResolved: true})
+		if object.AsRefusal(err).Reason != object.NotNow || len(next.asked) != 1 || next.asked[0] != "paid/" {
+			t.Errorf("it asked about %v, and gave %v", next.asked, err)
+		}
 	}
 }
