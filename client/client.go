@@ -32,6 +32,8 @@ const (
 	headerRerouted = "Tidewater-Rerouted"
 	// headerPosition is on a listing, which has every version up to that.
 	headerPosition = "Tidewater-Position"
+	// headerCurrent is on a listing that has all that was acknowledged before its request.
+	headerCurrent = "Tidewater-Current"
 	// headerBucket is on a listing, and on the list of boxes, at a site's host name. Names there are that bucket's keys.
 	headerBucket = "Tidewater-Bucket"
 	// headerTry numbers a request's tries, from the second on. An overloaded box refuses those first.

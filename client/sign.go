@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -16,12 +17,20 @@ type Link struct {
 
 // Sign has a trusted box make a Link to the names that begin with prefix.
 func (c *Client) Sign(ctx context.Context, prefix string, lifetime time.Duration) (link Link, err error) {
+	var heard string // a box of an earlier build doesn't say
 	err = c.failOver(ctx, c.boxes.forToken, func(ctx context.Context, box *url.URL, _ func()) error {
 		req, err := newRequest(ctx, http.MethodPost, box, "-/sign/"+prefix, url.Values{"for": {lifetime.String()}}, nil)
+		if err != nil {
+			return err
+		}
+		resp, err := c.authorised(c.cfg.HTTP, req, http.StatusOK, &link)
 		if err == nil {
-			_, err = c.authorised(c.cfg.HTTP, req, http.StatusOK, &link)
+			heard = resp.Header.Get("Tidewater-Prefix")
 		}
 		return err
 	})
+	if heard != "" && heard != url.PathEscape(prefix) {
+		return Link{}, fmt.Errorf("a link to %s was asked for, and one to %s came: a proxy is changing paths", prefix, heard)
+	}
 	return link, err
 }

@@ -65,10 +65,13 @@ func newDevCutCommand(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "cut SITE[+SITE...]",
 		Short: "Silently drop all traffic between these sites and the rest",
-		RunE: func(cmd *cobra.Command, args []string) error {
+		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 1 {
 				return errors.New("name the sites to cut off, joined by +, as in: tidewater dev cut s3+s4")
 			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
 			if err := dev.Cut(cmd.Context(), *dir, strings.Split(args[0], "+")); err != nil {
 				return err
 			}

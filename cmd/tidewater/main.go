@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(recoveryCommands()...)
 	root.AddCommand(cli.Commands(defaultDevDir)...)
+	cli.RefuseStrayWords(root)
 	cli.ReadNumbersAsDecimal(root)
 	return root
 }

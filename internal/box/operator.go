@@ -112,16 +112,17 @@ func (b *box) health() diagnosis.Health {
 		Lost:              floor.Lost,
 		Unreachable:       floor.Unreachable,
 
-		Certified:      b.ports.certificates.Certified(),
-		Host:           b.riderAddress().Host(),
-		Upgrade:        b.upgrades.Status(),
-		Steered:        b.steered(),
-		Floats:         b.floats.Held(),
-		NamesOverlap:   b.riders.Overlap(),
-		RenewalFault:   b.renewer.Fault(),
-		FloatFault:     b.floats.Fault(),
-		Expected:       b.expected.Share(),
-		LostFoundBytes: lostFound,
+		Certified:        b.ports.certificates.Certified(),
+		Host:             b.riderAddress().Host(),
+		Upgrade:          b.upgrades.Status(),
+		Steered:          b.steered(),
+		Floats:           b.floats.Held(),
+		NamesOverlap:     b.riders.Overlap(),
+		CertificateFault: b.ports.certificates.Fault(),
+		RenewalFault:     b.renewer.Fault(),
+		FloatFault:       b.floats.Fault(),
+		Expected:         b.expected.Share(),
+		LostFoundBytes:   lostFound,
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/frontend/admin"
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/placement/expect"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -50,7 +51,7 @@ func expectContent(in *invocation) *cobra.Command {
 		}
 		var prefix string
 		if len(args) > 0 {
-			prefix, err = expect.ParsePrefix(args[0])
+			prefix, err = object.ParsePrefix(args[0], object.AsSpelt) // the box tests the spelling of a new one
 		}
 		query := "?" + url.Values{"prefix": {prefix}, "sites": {*sites}}.Encode()
 		chosen := expectationsPath + query

@@ -2,11 +2,15 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"harborline.example/tidewater/internal/client"
 )
 
 // touchTimeout is how long a box has to say whether it is in touch. It may ask its neighbours first.
@@ -43,4 +47,46 @@ func isInTouch(url string, header http.Header) bool {
 	}
 	defer resp.Body.Close()
 	return resp.StatusCode < http.StatusInternalServerError && resp.Header.Get("Tidewater-Stale") == ""
+}
+
+// keepToOwnAddresses leaves only the URLs that are known to take whole names. At a site's host name a path is a key.
+func (in *invocation) keepToOwnAddresses(ctx context.Context) error {
+	faults := make([]error, len(in.urls))
+	var asking sync.WaitGroup
+	for i, base := range in.urls {
+		asking.Go(func() { faults[i] = checkOwnAddress(ctx, base) })
+	}
+	asking.Wait()
+	var own []string
+	for i, base := range in.urls {
+		if faults[i] == nil {
+			own = append(own, base)
+		}
+	}
+	in.urls = own
+	if len(own) == 0 {
+		return errors.Join(faults...)
+	}
+	return nil
+}
+
+func checkOwnAddress(ctx context.Context, base string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*touchTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(base, "/")+"/-/boxes", nil)
+	if err != nil {
+		return err
+	}
+	resp, err := client.Do(http.DefaultClient, req, http.StatusOK)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if bucket := resp.Header.Get("Tidewater-Bucket"); bucket != "" {
+		return fmt.Errorf("%s is the host name of bucket %s, where paths are keys; give the publishers' name, or a box's address, as --url", base, printable(bucket))
+	}
+	if resp.Header.Get("Tidewater-Stale") != "" {
+		return client.ErrStale
+	}
+	return nil
 }

@@ -25,6 +25,8 @@ import (
 // adminTimeout covers asking the most boxes that are ever asked, if all are silent. Drain and fsck have none, and a revocation has its own.
 const adminTimeout = 30 * time.Second
 
+var errNoAdminURL = errors.New("this command needs --admin-url, the address of a box's admin port")
+
 func (in *invocation) addFlags(cmd *cobra.Command) {
 	flags := cmd.PersistentFlags()
 	flags.StringVar(&in.dir, "dir", "", "the folder of a running 'tidewater dev' (default $TIDEWATER_DIR, or "+in.devDir+")")
@@ -114,7 +116,7 @@ func (in *invocation) admin(ctx context.Context, method, path string, order, res
 
 // adminWithin is admin, with so long for each port.
 func (in *invocation) adminWithin(ctx context.Context, limit time.Duration, method, path string, order, result any) error {
-	err := errors.New("this command needs --admin-url, the address of a box's admin port")
+	err := errNoAdminURL
 	var stale *staleAnswer
 	if method != http.MethodGet {
 		in.adminURLs = inTouchFirst(in.adminURLs, "/v1/retention", http.Header{"Authorization": {"Bearer " + in.token}})

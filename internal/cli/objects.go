@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborline.example/tidewater/internal/client"
+	"harborline.example/tidewater/internal/object"
 )
 
 func get(in *invocation) *cobra.Command {
@@ -117,6 +118,11 @@ func ls(in *invocation) *cobra.Command {
 		if stale != nil && len(found) == 0 {
 			return stale
 		}
+		if len(found) == 0 && !versions && strings.Contains(prefix, "/") {
+			if _, err := object.ParsePrefix(prefix, namesAt(cmd.Context(), c)); err != nil {
+				return err
+			}
+		}
 		err = in.show(found, func(w io.Writer) {
 			if len(found) == 0 {
 				fmt.Fprintln(in.errOut, "nothing is there; publish with: tidewater put BUCKET/KEY FILE")
@@ -145,16 +151,19 @@ func rm(in *invocation) *cobra.Command {
 	erases := cmd.Flags().Bool("erase", false, "with --prefix lost+found/, erase those files, which can't be undone")
 	cmd.MarkFlagsMutuallyExclusive("version", "prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := in.client()
-		if err != nil {
-			return err
-		}
 		name := args[0]
 		if err := checkErase(name, *isPrefix, *erases); err != nil {
 			return err
 		}
 		if *isPrefix {
-			return in.deleteUnder(cmd.Context(), c, name, *erases)
+			return in.deleteUnder(cmd.Context(), name, *erases)
+		}
+		c, err := in.client()
+		if err != nil {
+			return err
+		}
+		if err := checkPathArrives(cmd.Context(), c, name); err != nil {
+			return in.advise(err)
 		}
 		if cmd.Flags().Changed("version") {
 			if err := c.Release(cmd.Context(), name, version); err != nil {

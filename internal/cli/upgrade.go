@@ -35,12 +35,7 @@ const (
 )
 
 func upgradeCommands(in *invocation) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "upgrade",
-		Short: "Change every box's program, in waves",
-		Args:  cobra.NoArgs,
-		RunE:  func(*cobra.Command, []string) error { return errors.New("usage: tidewater upgrade start|stop|finish") },
-	}
+	cmd := &cobra.Command{Use: "upgrade", Short: "Change every box's program, in waves"}
 	cmd.AddCommand(startUpgrade(in), stopUpgrade(in), finishUpgrade(in))
 	return cmd
 }
@@ -208,22 +203,6 @@ func stopUpgrade(in *invocation) *cobra.Command {
 				return err
 			}
 			return in.say(map[string]bool{"stopped": true}, "no more boxes will change; each keeps the program that it has, or is trying")
-		},
-	}
-}
-
-func finishUpgrade(in *invocation) *cobra.Command {
-	return &cobra.Command{
-		Use:   "finish",
-		Short: "End an upgrade without waiting for every box",
-		Long: "End an upgrade without waiting for every box. It ends by itself once they all run the new build.\n" +
-			"Boxes that still run the old one are shut out, and serve what they have, marked stale, until they are upgraded.",
-		Args: arguments(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := in.admin(cmd.Context(), http.MethodPost, "/v1/upgrade/finish", nil, nil); err != nil {
-				return err
-			}
-			return in.say(map[string]bool{"finished": true}, "the upgrade is finished; a box that runs an older build can't connect until it is upgraded")
 		},
 	}
 }

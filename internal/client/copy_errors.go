@@ -24,6 +24,9 @@ var (
 	// ErrStale ends a listing that came from a box that is out of touch, because no other would
 	// give it. Such a box's word that a name is deleted matches it too, as well as ErrNotFound.
 	ErrStale = errors.New("the answer may be out of date, since no box that is in touch with the network gave it, or a recovery has yet to be confirmed")
+	// ErrUnconfirmed ends a listing that has all that the network now has, and is stale only because a recovery
+	// may have given names up. It matches ErrStale too.
+	ErrUnconfirmed = fmt.Errorf("%w", ErrStale)
 )
 
 const (

@@ -3,9 +3,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -21,7 +24,30 @@ var errBehind = errors.New("the box has yet to hear of a version that this clien
 // No version is yielded that is older than one seen before its page came: a stale listing leaves that name out.
 // Nor does any other lack a name only because its box has yet to hear of what the Client has seen.
 func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/list/"+prefix, func(p *page) error {
+	return c.list(ctx, prefix, url.Values{})
+}
+
+// ListWithQueries is List for whoever would delete the names. In a bucket that has an origin,
+// it also yields each key of which only answers to queries are kept, as one of those.
+func (c *Client) ListWithQueries(ctx context.Context, prefix string) iter.Seq2[Info, error] {
+	return c.list(ctx, prefix, url.Values{"queries": {"1"}})
+}
+
+// safeStart is as much of a prefix as no proxy would change in a path, by merging slashes or removing dots.
+func safeStart(prefix string) string {
+	length := 0
+	for segment := range strings.SplitAfterSeq(prefix, "/") {
+		if name := strings.TrimSuffix(segment, "/"); name == "" || name == "." || name == ".." {
+			break
+		}
+		length += len(segment)
+	}
+	return prefix[:length]
+}
+
+func (c *Client) list(ctx context.Context, prefix string, query url.Values) iter.Seq2[Info, error] {
+	return c.pages(ctx, "-/list/"+safeStart(prefix), query, func(p *page) error {
+		p.Objects = slices.DeleteFunc(p.Objects, func(info Info) bool { return !strings.HasPrefix(info.Name, prefix) })
 		if c.mayLack(p, func(name string) bool { return strings.HasPrefix(name, prefix) && p.spans(name) }) {
 			return errBehind
 		}
@@ -31,7 +57,10 @@ func (c *Client) List(ctx context.Context, prefix string) iter.Seq2[Info, error]
 
 // Versions yields a name's unreleased versions and deletions, newest first. It too may end with ErrStale.
 func (c *Client) Versions(ctx context.Context, name string) iter.Seq2[Info, error] {
-	return c.pages(ctx, "-/versions/"+name, func(p *page) error {
+	return c.pages(ctx, "-/versions/"+name, url.Values{}, func(p *page) error {
+		if len(p.Objects) > 0 && cmp.Or(p.Objects[0].Name, name) != name {
+			return fmt.Errorf("the versions of %s were asked for, and those of %s came: a proxy is changing paths", name, p.Objects[0].Name)
+		}
 		if c.mayLack(p, func(listed string) bool { return listed == name && p.after == "" }) {
 			return errBehind
 		}
@@ -43,6 +72,8 @@ type page struct {
 	Objects []Info `json:"objects"`
 	Next    string `json:"next"`
 	stale   bool
+	// isBehind is set if it is stale because its box is out of touch.
+	isBehind bool
 	// site is the bucket that the box's URL stands for, if that is a site's host name.
 	site string
 	// after is where it began, and position is its box's in the ledger. A box of an earlier build doesn't say.
@@ -92,11 +123,13 @@ func (c *Client) keepFromGoingBack(p *page) error {
 }
 
 // pages yields a listing. vet may change each page, or have it asked for again.
-func (c *Client) pages(ctx context.Context, path string, vet func(*page) error) iter.Seq2[Info, error] {
+func (c *Client) pages(ctx context.Context, path string, query url.Values, vet func(*page) error) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		stale := false
+		var doubt error
 		for after := ""; ; {
-			p, err := c.bestPage(ctx, path, after, vet)
+			asked := maps.Clone(query)
+			asked.Set("after", after)
+			p, err := c.bestPage(ctx, path, asked, vet)
 			if err != nil {
 				yield(Info{}, err)
 				return
@@ -110,23 +143,27 @@ func (c *Client) pages(ctx context.Context, path string, vet func(*page) error) 
 					return
 				}
 			}
-			stale = stale || p.stale
+			if p.isBehind {
+				doubt = ErrStale
+			} else if p.stale && doubt == nil {
+				doubt = ErrUnconfirmed
+			}
 			after = p.Next
 			if after == "" {
 				break
 			}
 		}
-		if stale {
-			yield(Info{}, ErrStale) // what a listing lacks has no Info to bear the mark
+		if doubt != nil {
+			yield(Info{}, doubt) // what a listing lacks has no Info to bear the mark
 		}
 	}
 }
 
-// bestPage gives a stale page only after every box has had a try.
-func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*page) error) (page, error) {
+// bestPage gives the page of a box that is out of touch only after every box has had a try.
+func (c *Client) bestPage(ctx context.Context, path string, query url.Values, vet func(*page) error) (page, error) {
 	var best page
 	fetch := func(ctx context.Context, box *url.URL, _ func()) error {
-		req, err := newRequest(ctx, http.MethodGet, box, path, url.Values{"after": {after}}, nil)
+		req, err := newRequest(ctx, http.MethodGet, box, path, query, nil)
 		if err != nil {
 			return err
 		}
@@ -136,8 +173,9 @@ func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*pag
 			return err
 		}
 		p.stale = isStale(resp)
+		p.isBehind = p.stale && resp.Header.Get(headerCurrent) == ""
 		p.site = resp.Header.Get(headerBucket)
-		p.after = after
+		p.after = query.Get("after")
 		p.position, _ = strconv.ParseUint(resp.Header.Get(headerPosition), 10, 64)
 		if err := vet(&p); err != nil {
 			return err
@@ -146,11 +184,11 @@ func (c *Client) bestPage(ctx context.Context, path, after string, vet func(*pag
 		return nil
 	}
 	err := c.failOver(ctx, c.boxes.forToken, fetch)
-	if err != nil || !best.stale {
+	if err != nil || !best.isBehind {
 		return best, err
 	}
 	for _, box := range c.boxes.forToken()[1:] { // the one that answered now comes first
-		if tryWithin(ctx, box, c.cfg.Patience, fetch) == nil && !best.stale {
+		if tryWithin(ctx, box, c.cfg.Patience, fetch) == nil && !best.isBehind {
 			c.boxes.prefer(box)
 			break
 		}

@@ -66,6 +66,11 @@ func (view *View) List(prefix, after string, limit int) []object.Record {
 	return view.catalog.List(prefix, after, limit)
 }
 
+// ListWithQueries is the catalogue's.
+func (view *View) ListWithQueries(prefix, after string, limit int) []object.Record {
+	return view.catalog.ListWithQueries(prefix, after, limit)
+}
+
 // Names returns up to limit of the names that come after one, deleted ones included.
 func (view *View) Names(after object.Name, limit int) []object.Name {
 	return view.catalog.Names(after, limit)

@@ -53,11 +53,8 @@ func commonPrefix(a, b string) string {
 
 // CheckPurge refuses as Malformed a prefix that could be no key's, or looks like a pattern or a URL.
 func CheckPurge(bucket, prefix string) error {
-	if len(prefix) > MaxKeyBytes || !utf8.ValidString(prefix) {
-		return Refuse(Malformed, "a prefix must be UTF-8, of at most %d bytes", MaxKeyBytes)
-	}
 	if at := strings.IndexAny(prefix, "*?"); at >= 0 { // it would seem to succeed, and purge nothing
 		return Refuse(Malformed, "a purge takes the start of some keys, with no pattern or query; this covers what you gave: %s/%s", bucket, prefix[:at])
 	}
-	return CheckBucket(bucket)
+	return checkPrefix(bucket, prefix)
 }

@@ -61,7 +61,7 @@ func TestABoxThatAnswersButIsNeverReadyIsLeftOutAndDoesNotHoldItsSite(t *testing
 
 func TestAnUpgradeThatCanBeginNoWaveStopsAndSaysWhy(t *testing.T) {
 	o := conduct(t, func(v view, _ Order) { v.boxes[1].Health.BelowFloor = 1 })
-	if o.State != Stopped || o.Upgraded != 24 || !strings.HasSuffix(o.Note, "no copies short: b1") {
+	if o.State != Stopped || o.Upgraded != 19 || !strings.HasSuffix(o.Note, "no copies short: b1") {
 		t.Errorf("it ended as %+v", o)
 	}
 }
@@ -82,7 +82,7 @@ func TestABoxThatTurnsUnwellOnTheNewProgramHoldsItsSite(t *testing.T) {
 		v.boxes[1].Health.Ready = false
 		v.boxes[1].Health.Upgrade.Program = "new"
 	})
-	if o.State != Stopped || o.Upgraded != 20 || !strings.HasSuffix(o.Note, ": b1") {
+	if o.State != Stopped || o.Upgraded != 16 || !strings.HasSuffix(o.Note, ": b1") {
 		t.Errorf("it ended as %+v", o)
 	}
 }

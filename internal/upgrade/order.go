@@ -61,7 +61,7 @@ type Order struct {
 	// Waves counts those that have begun. Wave has the boxes of the last, until they are all well.
 	Waves int          `json:"waves,omitempty"`
 	Wave  []roster.Box `json:"wave,omitempty"`
-	// Upgraded is how many run the program, of the Boxes that it is for.
+	// Upgraded is how many run the program, of all the Boxes on the roster.
 	Upgraded int `json:"upgraded,omitempty"`
 	Boxes    int `json:"boxes,omitempty"`
 	// Note says why it waits, why it has stopped, or which boxes it has left out.
@@ -70,6 +70,7 @@ type Order struct {
 
 // Settings is the part of the ledger that has the Order.
 type Settings interface {
+	Position() object.Version
 	Setting(key string) ([]byte, bool)
 	Set(ctx context.Context, key string, value []byte) error
 	SetIf(ctx context.Context, key string, value []byte, other string, otherValue []byte) error
@@ -87,7 +88,14 @@ func read(s Settings) (_ *Order, setting []byte) {
 	if setting == nil || json.Unmarshal(setting, &o) != nil {
 		return nil, setting
 	}
+	if o.State == Running && o.isOfAnEarlierEpoch(s) {
+		o = o.stopped("the ledger has been recovered or restored since, which may have given up an order to stop it")
+	}
 	return &o, setting
+}
+
+func (r Request) isOfAnEarlierEpoch(s Settings) bool {
+	return object.Epoch(r.Version) < object.Epoch(s.Position())
 }
 
 // replace refuses with ConditionFailed if the setting is no longer as it was read.
@@ -103,6 +111,9 @@ func replace(ctx context.Context, s Settings, was []byte, o Order) error {
 func Start(ctx context.Context, s Settings, r Request) (Order, error) {
 	if err := r.check(); err != nil {
 		return Order{}, err
+	}
+	if r.isOfAnEarlierEpoch(s) {
+		return Order{}, object.Refuse(object.ConditionFailed, "that program is from before a recovery or a restore; publish it again")
 	}
 	o := Order{ID: rand.Text(), Request: r, State: Running}
 	for range startTries {

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/build"
 )
 
 // The choice of a wave is pure.
@@ -58,28 +60,33 @@ func (o Order) next(v view) Order {
 		return seen
 	}
 	var due []diagnosis.Box
-	var keyless, away, awaited []roster.Box
+	var awaited []roster.Box
+	var left leftOut
 	o.Upgraded = 0
-	o.Boxes = 0
+	o.Boxes = len(v.boxes)
+	release := v.releaseOf(o)
 	for _, b := range v.boxes {
 		h := b.Health
+		isForeign := h != nil && h.Upgrade != nil && o.Arch != "" && h.Upgrade.Arch != o.Arch
 		switch {
-		case b.Draining || h != nil && h.Upgrade != nil && o.Arch != "" && h.Upgrade.Arch != o.Arch:
-			continue
-		case !isWell(b) && v.isLongGone(b.Name):
-			away = append(away, b.Name)
-		case h != nil && h.Upgrade == nil:
-			keyless = append(keyless, b.Name)
-		case o.isDoneAt(b):
+		case o.isDoneAt(b) || isForeign && isWell(b) && release != "" && h.Version == release:
 			o.Upgraded++
+		case isForeign:
+			left.foreign = append(left.foreign, b.Name)
+		case b.Draining:
+			left.draining = append(left.draining, b.Name)
+		case !isWell(b) && v.isLongGone(b.Name):
+			left.away = append(left.away, b.Name)
+		case h != nil && h.Upgrade == nil:
+			left.keyless = append(left.keyless, b.Name)
 		case isWell(b) && h.BelowFloor == 0:
 			due = append(due, b)
 		default:
 			awaited = append(awaited, b.Name)
 		}
-		o.Boxes++
 	}
-	o.Wave = v.choose(due, min(maxWave, int(math.Ceil(o.WavePercent*float64(o.Boxes)/100))))
+	eligible := o.Boxes - len(left.foreign) - len(left.draining)
+	o.Wave = v.choose(due, awaited, min(maxWave, int(math.Ceil(o.WavePercent*float64(eligible)/100))))
 	o.Note = ""
 	switch {
 	case len(o.Wave) > 0 && v.hold != "":
@@ -89,12 +96,12 @@ func (o Order) next(v view) Order {
 		o.Waves++
 	case len(due)+len(awaited) > 0:
 		o.Note = "it waits until these are well, with no copies short: " + diagnosis.List(v.unwell(awaited), mostNamed)
-	case o.Boxes == 0:
+	case eligible == 0:
 		o.State = Stopped
 		o.Note = "no box can run a program for " + o.Arch
 	default:
 		o.State = Done
-		o.Note = leftOut(keyless, away)
+		o.Note = left.describe()
 	}
 	return o
 }
@@ -109,22 +116,36 @@ func (v view) unwell(boxes []roster.Box) []roster.Box {
 	return boxes
 }
 
-func leftOut(keyless, away []roster.Box) (note string) {
-	if len(keyless) > 0 {
-		note = "these have no --upgrade-key: " + diagnosis.List(keyless, mostNamed)
+// releaseOf is the version that an order's program gives, once a box runs it, unless that tells no builds apart.
+// A box of another architecture that has the same needs no upgrade.
+func (v view) releaseOf(o Order) string {
+	first := slices.IndexFunc(v.boxes, o.isDoneAt)
+	if first < 0 || v.boxes[first].Health.Version == build.Unnumbered {
+		return ""
 	}
-	if len(keyless) > 0 && len(away) > 0 {
-		note += "; "
-	}
-	if len(away) > 0 {
-		note += "these don't answer, or aren't ready: " + diagnosis.List(away, mostNamed)
-	}
-	return note
+	return v.boxes[first].Health.Version
 }
 
-// choose takes ordinary boxes while any can go, and then one trusted box at a time.
+// leftOut are the boxes that an order can't upgrade, by the reason.
+type leftOut struct{ keyless, foreign, draining, away []roster.Box }
+
+func (l leftOut) describe() string {
+	var notes []string
+	add := func(reason string, boxes []roster.Box) {
+		if len(boxes) > 0 {
+			notes = append(notes, "these "+reason+": "+diagnosis.List(boxes, mostNamed))
+		}
+	}
+	add("have no --upgrade-key", l.keyless)
+	add("are of another architecture", l.foreign)
+	add("are being drained", l.draining)
+	add("don't answer, or aren't ready", l.away)
+	return strings.Join(notes, "; ")
+}
+
+// choose takes ordinary boxes while any is due or awaited, and then one trusted box at a time.
 // With those that are unwell, a wave has at most one box of a site, one holder of a copyset, and one voter.
-func (v view) choose(due []diagnosis.Box, most int) (wave []roster.Box) {
+func (v view) choose(due []diagnosis.Box, awaited []roster.Box, most int) (wave []roster.Box) {
 	setsOf := map[roster.Box][]object.CopysetID{}
 	for _, set := range v.copysets {
 		for _, holder := range set.Holders {
@@ -159,7 +180,9 @@ func (v view) choose(due []diagnosis.Box, most int) (wave []roster.Box) {
 		}
 	}
 	trusted := slices.IndexFunc(due, func(b diagnosis.Box) bool { return b.Trusted && isFree(b) })
-	if len(wave) > 0 || trusted < 0 || isTrustedBusy {
+	isOrdinaryLeft := slices.ContainsFunc(due, func(b diagnosis.Box) bool { return !b.Trusted }) ||
+		slices.ContainsFunc(v.boxes, func(b diagnosis.Box) bool { return !b.Trusted && slices.Contains(awaited, b.Name) })
+	if isOrdinaryLeft || trusted < 0 || isTrustedBusy {
 		return wave
 	}
 	return []roster.Box{due[trusted].Name}

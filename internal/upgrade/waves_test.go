@@ -98,7 +98,7 @@ func TestAnUpgradeNamesTheBoxesThatItLeavesOutAndWaitsForAShortFloor(t *testing.
 	}
 	v.boxes[4].Health.BelowFloor = 0
 	run()
-	if o.State != Done || o.Upgraded != 22 || o.Boxes != 24 || !strings.Contains(o.Note, "--upgrade-key: b2") || !strings.HasSuffix(o.Note, ": b1") {
+	if o.State != Done || o.Upgraded != 22 || o.Boxes != 25 || !strings.Contains(o.Note, "architecture: b3") || !strings.Contains(o.Note, "--upgrade-key: b2") || !strings.HasSuffix(o.Note, ": b1") {
 		t.Errorf("it ended as %+v", o)
 	}
 }

@@ -27,6 +27,9 @@ func TestAChainIsTakenWholeOrRefused(t *testing.T) {
 		"byte order marks":        {chain: "\ufeff" + leaf + "\ufeff" + issuer, want: 2},
 		"no newline between them": {chain: strings.TrimSpace(leaf) + issuer, want: 2},
 		"Windows line endings":    {chain: strings.ReplaceAll(leaf+issuer, "\n", "\r\n"), want: 2},
+		"parameters after them":   {chain: leaf + issuer + strings.ReplaceAll(issuer, "CERTIFICATE", "DH PARAMETERS"), want: 2},
+		"a bundle":                {chain: leaf + strings.ReplaceAll(issuer, "CERTIFICATE", "PKCS7")},
+		"a trusted certificate":   {chain: leaf + strings.ReplaceAll(issuer, "CERTIFICATE", "TRUSTED CERTIFICATE")},
 		"cut short":               {chain: leaf + issuer[:100]},
 		"a stray character":       {chain: leaf + issuer[:100] + "!" + issuer[100:]},
 	} {

@@ -156,6 +156,18 @@ func (s *Store) Expires() time.Time {
 	return slices.MinFunc(ends, time.Time.Compare)
 }
 
+// Fault says why some of the names that the box serves fail every handshake, if they do.
+func (s *Store) Fault() string {
+	expires := s.Expires()
+	switch {
+	case s == nil || time.Now().Before(expires):
+		return ""
+	case s.files.Cert == "" && s.shared.Load() == nil:
+		return "it speaks HTTPS, and has no certificate yet"
+	}
+	return "a certificate that it serves expired at " + expires.UTC().Format(time.RFC3339)
+}
+
 // fingerprint is that of the network's certificate that is in use, if one is.
 func (s *Store) fingerprint() string {
 	if shared := s.shared.Load(); shared != nil {

@@ -1,7 +1,6 @@
 package private
 
 import (
-	"cmp"
 	"encoding/base64"
 	"slices"
 	"strconv"
@@ -67,11 +66,11 @@ func encode(b []byte) string { return base64.RawURLEncoding.EncodeToString(b) }
 
 // checkPrefix gives "bucket" its slash, without which it would cover other buckets too.
 func checkPrefix(prefix string) (string, error) {
-	bucket, key, _ := strings.Cut(prefix, "/")
-	if len(key) > object.MaxKeyBytes {
-		return "", object.Refuse(object.Malformed, "a key may have at most %d bytes", object.MaxKeyBytes)
+	prefix, err := object.ParsePrefix(prefix, object.AsSpelt)
+	if err != nil {
+		return "", err
 	}
-	return bucket + "/" + key, cmp.Or(object.CheckBucket(bucket), object.CheckOwnBucket(bucket))
+	return prefix, object.CheckOwnBucket(object.Name(prefix).Bucket())
 }
 
 // inQuery finds the signature in a query.

@@ -18,6 +18,7 @@ import (
 	"harborline.example/tidewater/internal/auth/renewal"
 	"harborline.example/tidewater/internal/auth/sealing"
 	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/observe/diagnosis"
 	"harborline.example/tidewater/internal/observe/logbook"
@@ -226,7 +227,7 @@ func (fe *Frontend) finalOrder(work func(*http.Request) (any, error)) http.Handl
 // so the token is checked after it, by a box that can tell whether it was revoked.
 func (fe *Frontend) wholeOrder(work func(*http.Request) (any, error)) http.Handler {
 	detached := func(r *http.Request) (any, error) { return work(r.WithContext(context.WithoutCancel(r.Context()))) }
-	carryOut := fe.whenFresh(fe.answer(access.Grant.MayAdminister, detached))
+	carryOut := fe.whenCurrent(fe.answer(access.Grant.MayAdminister, detached))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(io.LimitReader(reply.Upload(w, r, object.MaxBytes), maxOrderBytes))
 		if err != nil {
@@ -242,7 +243,19 @@ func (fe *Frontend) wholeOrder(work func(*http.Request) (any, error)) http.Handl
 func (fe *Frontend) whenFresh(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !fe.cfg.Ledger.AwaitFresh(context.WithoutCancel(r.Context())) {
-			reply.Problem(w, object.Refuse(object.NotNow, "this box is out of touch with the ledger's leader; try again, or see: tidewater status"))
+			reply.Problem(w, ledger.ErrOutOfTouch)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// whenCurrent lets an order through once the box has all that was acknowledged before it came. So no handler takes
+// a revoked token, or finds from its own catalogue that there is nothing to do.
+func (fe *Frontend) whenCurrent(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := fe.cfg.Ledger.CatchUpForOrder(context.WithoutCancel(r.Context())); err != nil {
+			reply.Problem(w, err)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -300,15 +313,26 @@ func (fe *Frontend) answer(allowed func(access.Grant) error, work func(*http.Req
 	}))
 }
 
-// recall is answer for a question that this box's copy of the ledger decides. That is marked if it may be out of date.
+// recall is answer for a question that this box's copy of the ledger decides.
+// It has all that was acknowledged before the question, or else is marked.
 func (fe *Frontend) recall(allowed func(access.Grant) error, work func(*http.Request) (any, error)) http.Handler {
 	answer := fe.answer(allowed, work)
 	return fe.guard(allowed, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !fe.cfg.Ledger.Fresh(r.Context()) {
+		if !fe.isCurrent(r.Context()) {
 			w.Header().Set(reply.HeaderStale, "1")
 		}
 		answer.ServeHTTP(w, r)
 	}))
+}
+
+// isCurrent catches up, and reports whether it has. It does not wait for a leader.
+func (fe *Frontend) isCurrent(ctx context.Context) bool {
+	if !fe.cfg.Ledger.Fresh(ctx) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	return fe.cfg.Ledger.CatchUp(ctx) == nil
 }
 
 // decode reads an order's JSON. An unknown field is refused: a misspelt limit would otherwise be no limit.

@@ -23,6 +23,8 @@ import (
 type stub struct {
 	Ledger
 	fresh bool
+	// isCutOff is for a cut's first seconds, in which the box is still fresh.
+	isCutOff bool
 	// lost is why it lacks entries that it once had, if it does.
 	lost error
 }
@@ -30,6 +32,15 @@ type stub struct {
 func (s *stub) Regained(context.Context) error { return s.lost }
 
 func (s *stub) AwaitFresh(context.Context) bool { return s.fresh }
+
+func (s *stub) CatchUp(context.Context) error {
+	if !s.fresh || s.isCutOff {
+		return object.Refuse(object.NotNow, "no leader answers")
+	}
+	return nil
+}
+
+func (s *stub) CatchUpForOrder(ctx context.Context) error { return s.CatchUp(ctx) }
 
 func (s *stub) Status() ledger.Status { return ledger.Status{} }
 

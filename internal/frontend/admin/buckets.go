@@ -35,10 +35,28 @@ func (fe *Frontend) configure(r *http.Request) (any, error) {
 	if err := decode(r, &change); err != nil {
 		return nil, err
 	}
+	if err := fe.checkNewWritable(bucket, change); err != nil {
+		return nil, err
+	}
 	if err := fe.cfg.Ledger.Configure(r.Context(), bucket, change); err != nil {
 		return nil, err
 	}
 	return fe.report(bucket, fe.cfg.Ledger.Buckets()[bucket]), nil
+}
+
+// checkNewWritable refuses a misspelt prefix, which would leave public the keys that were meant.
+func (fe *Frontend) checkNewWritable(bucket string, change object.BucketChange) error {
+	if change.Writable == nil {
+		return nil
+	}
+	present := fe.cfg.Ledger.Buckets()[bucket].Powers
+	for _, prefix := range *change.Writable {
+		_, err := object.ParsePrefix(bucket+"/"+prefix, object.NamesIn(fe.cfg.Ledger.List))
+		if err != nil && !present.IsWritable(prefix) {
+			return err
+		}
+	}
+	return nil
 }
 
 // A SecretOrder sets one of a bucket's secrets. With no Value it removes it.

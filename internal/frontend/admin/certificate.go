@@ -43,9 +43,6 @@ func (fe *Frontend) replaceCertificate(r *http.Request) (any, error) {
 	if err := decode(r, &pair); err != nil {
 		return nil, err
 	}
-	if err := fe.cfg.Ledger.CatchUp(r.Context()); err != nil { // for the publishers' names
-		return nil, err
-	}
 	// A bad pair must change nothing, and a good one must not be renewed away.
 	if _, err := fe.cfg.Certificate.Seal([]byte(pair.Chain), []byte(pair.Key), certificate.Source{}); err != nil {
 		return nil, err

@@ -36,6 +36,6 @@ func (fe *Frontend) routeDrain(method string, work func(context.Context, roster.
 			}
 			return work(r.Context(), box)
 		})
-		fe.whenFresh(answer).ServeHTTP(w, r)
+		fe.whenCurrent(answer).ServeHTTP(w, r)
 	})
 }

@@ -87,7 +87,7 @@ func (fe *Frontend) withdrawExpectation(r *http.Request) (any, error) {
 func (fe *Frontend) recheckExpectations(r *http.Request) (_ any, err error) {
 	prefix := r.FormValue("prefix")
 	if prefix != "" {
-		prefix, err = expect.ParsePrefix(prefix)
+		prefix, err = object.ParsePrefix(prefix, object.AsSpelt)
 	}
 	if err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func (fe *Frontend) chosenExpectations(r *http.Request) ([]expect.Expectation, e
 	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 	prefix := r.FormValue("prefix")
 	if err == nil && prefix != "" {
-		prefix, err = expect.ParsePrefix(prefix)
+		prefix, err = object.ParsePrefix(prefix, object.AsSpelt)
 	}
 	if err != nil {
 		return nil, err

@@ -31,6 +31,7 @@ type Ledger interface {
 	Regained(context.Context) error
 	Fresh(context.Context) bool
 	AwaitFresh(context.Context) bool
+	CatchUpForOrder(context.Context) error
 	Await(context.Context, object.Version) error
 	CatchUp(context.Context) error
 	Status() ledger.Status
@@ -38,6 +39,9 @@ type Ledger interface {
 	Revoked(roster.Box) bool
 	Unrevoked() []roster.Box
 	Orders(sinceUnixMs int64) []catalog.Order
+	Position() object.Version
+	Format() catalog.Format
+	List(prefix, after string, limit int) []object.Record
 	FinishUpgrade(context.Context) error
 	Vouch() error
 	Recovered() bool

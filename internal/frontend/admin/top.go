@@ -2,7 +2,6 @@ package admin
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"strconv"
 	"time"
@@ -27,9 +26,7 @@ func (fe *Frontend) top(r *http.Request) (any, error) {
 		return nil, err
 	}
 	// A name that this box has yet to hear of may have been published after its bucket turned private.
-	ctx, cancel := context.WithTimeout(r.Context(), confirmWait)
-	defer cancel()
-	isCurrent := fe.cfg.Ledger.CatchUp(ctx) == nil
+	isCurrent := fe.isCurrent(r.Context())
 	grant, err := fe.cfg.Keyring.Bearer(r.Header.Get("Authorization"))
 	return totals.Report(names, func(name object.Name) bool {
 		_, isKnown := fe.cfg.Ledger.Newest(name)

@@ -2,6 +2,7 @@ package web
 
 import (
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	signPrefix   = "-/sign/"
 	signedPrefix = "-/signed/"
+	// headerPrefix is what a link was made for, by which a client notices a proxy that has changed its path.
+	headerPrefix = "Tidewater-Prefix"
 )
 
 // serveSign answers POST /-/sign/{bucket}/{prefix}?for=DURATION.
@@ -28,10 +31,16 @@ func (fe *Frontend) serveSign(w http.ResponseWriter, r *http.Request, path strin
 	if err != nil {
 		return object.Refuse(object.Malformed, "say how long the link is to last, as in ?for=90s or ?for=2h")
 	}
-	query, expires, err := fe.cfg.Gate.Sign(grant, strings.TrimPrefix(path, signPrefix), lifetime)
+	prefix := strings.TrimPrefix(path, signPrefix)
+	query, expires, err := fe.cfg.Gate.Sign(grant, prefix, lifetime)
 	if err != nil {
 		return err
 	}
+	// Afterwards, since this tells whether some names exist.
+	if _, err := object.ParsePrefix(prefix, object.NamesIn(fe.cfg.Catalog.List)); err != nil {
+		return err
+	}
+	w.Header().Set(headerPrefix, url.PathEscape(prefix))
 	reply.JSON(w, http.StatusOK, map[string]any{"query": query, "expires": expires.UTC()})
 	return nil
 }

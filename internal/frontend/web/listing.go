@@ -22,6 +22,9 @@ const pageRecords = 1000
 // headerPosition tells a client that has seen a later version of a name that the listing may lack it.
 const headerPosition = "Tidewater-Position"
 
+// headerCurrent is on a listing that has all that was acknowledged before its request. It may be marked stale too, after a recovery.
+const headerCurrent = "Tidewater-Current"
+
 // An entry is a record as clients see it.
 type entry struct {
 	Name        object.Name    `json:"name"`
@@ -87,6 +90,11 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 	check := func(bucket string) error {
 		return cmp.Or(fe.mayList(grant, r.Host, bucket), newest.mayList(grant, r.Host, bucket))
 	}
+	isCurrent := fresh
+	if fresh { // which allows for being some seconds behind
+		_, unconfirmed := api.Confirm(r.Context(), fe.cfg.Catalog)
+		isCurrent = unconfirmed == nil
+	}
 	p := page{Objects: []entry{}}
 	position := fe.cfg.Catalog.Position() // first, so that the page has everything up to it
 	if kind == "versions" {
@@ -102,7 +110,10 @@ func (fe *Frontend) serveListing(w http.ResponseWriter, r *http.Request, path st
 		err = cmp.Or(newest.cfg.Gate.Recheck(grant), err)
 	}
 	err = cmp.Or(fe.cfg.Keyring.Recheck(grant), err)
-	if !fresh || api.IsListingInDoubt(fe.cfg.Catalog, object.Name(subject).Bucket()) {
+	if isCurrent {
+		w.Header().Set(headerCurrent, "1")
+	}
+	if !isCurrent || api.IsListingInDoubt(fe.cfg.Catalog, object.Name(subject).Bucket()) {
 		w.Header().Set(reply.HeaderStale, "1")
 	}
 	if err == nil {
@@ -125,7 +136,11 @@ func (fe *Frontend) mayList(grant access.Grant, host, bucket string) error {
 }
 
 func (fe *Frontend) listNames(p *page, prefix string, query url.Values, visible func(bucket string) bool) {
-	records := api.ListVisible(fe.cfg.Catalog.List, prefix, query.Get("after"), pageRecords, visible)
+	list := fe.cfg.Catalog.List
+	if query.Has("queries") {
+		list = fe.cfg.Purger.ListWithQueries
+	}
+	records := api.ListVisible(list, prefix, query.Get("after"), pageRecords, visible)
 	for _, rec := range records {
 		if !rec.Deleted {
 			p.Objects = append(p.Objects, fe.entryOf(rec))

@@ -17,6 +17,13 @@ import (
 
 const purgePrefix = "-/purge/"
 
+// A Purger also finds what a bucket has pulled that no plain listing shows.
+type Purger interface {
+	api.Purger
+	// ListWithQueries is Catalog.List, with the keys too of which only answers to queries are kept.
+	ListWithQueries(prefix, after string, limit int) []object.Record
+}
+
 // servePurge answers /-/purge/{bucket}/{prefix}.
 func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path string) error {
 	if r.Method != http.MethodPost {
@@ -32,7 +39,7 @@ func (fe *Frontend) servePurge(w http.ResponseWriter, r *http.Request, path stri
 	if err != nil {
 		return err
 	}
-	if err := fe.checkPurgeSpelling(bucket, prefix); err != nil {
+	if _, err := object.ParsePrefix(bucket+"/"+prefix, object.NamesIn(fe.cfg.Catalog.List)); err != nil {
 		return err
 	}
 	pass, err := fe.admit(w, r, grant, intake.Upload{})

@@ -34,7 +34,7 @@ type Config struct {
 	Publisher api.Publisher
 	Releaser  api.Releaser
 	Census    api.Census
-	Purger    api.Purger
+	Purger    Purger
 	Catalog   api.Catalog
 	Keyring   *access.Keyring
 	Network   session.Network

@@ -222,9 +222,28 @@ func (c *Catalog) rememberVersion(v *tables.View, version object.Version) *objec
 // List returns the newest record, deletions included, of up to limit names
 // that begin with prefix and come after the name after. It leaves out the answers to queries.
 func (c *Catalog) List(prefix, after string, limit int) []object.Record {
+	return c.listKeys(prefix, after, limit, false)
+}
+
+// ListWithQueries is List for whoever would delete the names. A key that has no record of its own is given by
+// an origin's answer to one of its queries. An origin's deletion counts as none, since other queries' answers may outlast it.
+func (c *Catalog) ListWithQueries(prefix, after string, limit int) []object.Record {
+	found := c.listKeys(prefix, after, limit, true)
+	for i, r := range found {
+		if r.Deleted && !r.Name.HasQuery() && r.Origin != nil {
+			answers := c.Versions(string(r.Name)+object.QueryMark, "", 0, 1)
+			found[i] = append(answers, r)[0]
+		}
+		found[i].Deleted = found[i].Deleted && !found[i].Name.HasQuery()
+		found[i].Name = r.Name.WithoutQuery()
+	}
+	return found
+}
+
+func (c *Catalog) listKeys(prefix, after string, limit int, withQueries bool) []object.Record {
 	pastName := func(name object.Name, _ object.Version) string { return string(name.WithoutQuery()) + pastQueries }
 	after, _, _ = strings.Cut(after, "\x00") // no name has a zero, and the rows of the name before it do
-	return c.list(prefix, pastName(object.Name(after), 0), limit, false, pastName)
+	return c.list(prefix, pastName(object.Name(after), 0), limit, withQueries, pastName)
 }
 
 // Names returns up to limit of the names that come after one, deleted ones included. It reads no record, and so costs far less than List.

@@ -1,6 +1,7 @@
 package diagnosis
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,6 +44,29 @@ func (d *diagnosing) findWrongCertificates() {
 	}
 	d.reportCertificates(wrongCertificate, wrong, "DNS sends riders to %s with no valid certificate for %s", "Their browsers show an error.")
 	d.reportCertificates(passedOver, passed, "DNS passes over %s with no valid certificate for %s", "Riders are sent to other boxes, while any nearby is ready.")
+	d.findExpiredCertificates(func(box roster.Box) bool { return wrong.boxes[box] || passed.boxes[box] })
+}
+
+// findExpiredCertificates goes by each box's own word, whatever DNS leads riders to it. It leaves out the boxes that have been reported.
+func (d *diagnosing) findExpiredCertificates(isReported func(roster.Box) bool) {
+	var boxes []roster.Box
+	var said string
+	for _, b := range d.View.Boxes {
+		if b.Health != nil && b.Health.CertificateFault != "" && !isReported(b.Name) {
+			d.blame(b, wrongCertificate, "no valid certificate")
+			boxes = append(boxes, b.Name)
+			said = cmp.Or(said, fmt.Sprintf("%s says that %.*s.", b.Name, longestQuote, b.Health.CertificateFault))
+		}
+	}
+	if len(boxes) == 0 {
+		return
+	}
+	d.report(wrongCertificate, Finding{
+		Title:  "No valid certificate on " + count(len(boxes), "box", "boxes"),
+		Detail: said + " Browsers show an error.",
+		Advice: "Give the riders' certificate again with: tidewater certificate. If it is a box's own, renew its --tls-cert.",
+		Boxes:  boxes,
+	})
 }
 
 // findOverlappingNames believes only trusted boxes.

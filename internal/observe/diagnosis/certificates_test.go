@@ -24,6 +24,10 @@ func TestAWrongCertificateIsCriticalOnlyIfDNSWouldGiveItOut(t *testing.T) {
 		"the box that has it is unready": {func(w *town) { w.at("s3", func(b *Box) { b.Health.Ready = false }) }, []string{wrong, "s3-0, at s3, is catching up"}},
 		"every box has it":               {func(w *town) { w.at("*", certify("edge.example")) }, nil},
 		"they speak plain HTTP":          {func(w *town) { w.at("*", func(b *Box) { b.Health.Certified = nil }) }, nil},
+		"one has expired, and no box answers DNS": {func(w *town) {
+			w.at("s0", func(b *Box) { b.Health.Steered = nil })
+			w.at("s3", func(b *Box) { b.Health.CertificateFault = "a certificate that it serves expired" })
+		}, []string{"No valid certificate on 1 box"}},
 		"only the venue answers DNS": {func(w *town) {
 			w.at("s3", hide)
 			w.at("s0", func(b *Box) { b.Health.Steered = nil })

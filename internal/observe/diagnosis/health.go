@@ -44,6 +44,8 @@ type Health struct {
 	// Floats are the floating addresses that it holds, and FloatFault says why it can't hold one, if it can't.
 	Floats     []netip.Addr `cbor:"150,keyasint,omitempty" json:"floats,omitempty"`
 	FloatFault string       `cbor:"151,keyasint,omitempty" json:"float_fault,omitempty"`
+	// CertificateFault says why handshakes at its ports fail, if they do.
+	CertificateFault string `cbor:"240,keyasint,omitempty" json:"certificate_fault,omitempty"`
 	// RenewalFault says, on a trusted box, why the standing order for the riders' certificate is not being filled.
 	RenewalFault string `cbor:"152,keyasint,omitempty" json:"renewal_fault,omitempty"`
 	// NamesOverlap says, on a trusted box, how the riders' certificate covers a publishers' name, if it does.

@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -29,16 +28,6 @@ type Expectation struct {
 	DeclaredBytes int64 `json:"declared_bytes"`
 	// Check grows whenever someone wants the sites to hash their copies again.
 	Check int64 `json:"check"`
-}
-
-// ParsePrefix checks BUCKET/PREFIX. A bucket's name alone stands for all of that bucket.
-func ParsePrefix(text string) (string, error) {
-	bucket, key, _ := strings.Cut(text, "/")
-	if key == "" {
-		return bucket + "/", object.CheckBucket(bucket)
-	}
-	_, err := object.ParseName(text)
-	return text, err
 }
 
 // Is reports whether an expectation was declared with a prefix and a glob. An empty one stands for any.

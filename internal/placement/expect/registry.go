@@ -58,9 +58,11 @@ func (r Registry) Standing() ([]Expectation, error) {
 // Declare records that the sites which match a glob will want a prefix for so long, or with zero until it is withdrawn.
 // It replaces an expectation with the same prefix and glob. It refuses if any of those sites would then expect more than its share of its room.
 func (r Registry) Declare(ctx context.Context, prefix, glob string, lasts time.Duration, ask func([]roster.Site) (map[roster.Site]SiteRoom, error)) (Expectation, error) {
-	prefix, err := ParsePrefix(prefix)
+	if err := cmp.Or(checkGlob(glob), r.Ledger.CatchUp(ctx)); err != nil {
+		return Expectation{}, err
+	}
+	prefix, err := object.ParsePrefix(prefix, object.NamesIn(r.Ledger.List))
 	e := Expectation{Prefix: prefix, Sites: glob}
-	err = cmp.Or(err, checkGlob(glob), r.Ledger.CatchUp(ctx))
 	if err != nil {
 		return e, err
 	}
@@ -122,7 +124,7 @@ func checkRoom(site roster.Site, room SiteRoom, e Expectation, others []Expectat
 
 // Withdraw ends a prefix's expectation for a glob, or with no glob all of them. The copies stay while their reads are worth their room.
 func (r Registry) Withdraw(ctx context.Context, prefix, glob string) error {
-	prefix, err := ParsePrefix(prefix)
+	prefix, err := object.ParsePrefix(prefix, object.AsSpelt)
 	if err != nil {
 		return err
 	}

@@ -62,9 +62,20 @@ func (p conditional) Delete(ctx context.Context, name object.Name, c object.Cond
 	}
 	rec, err := p.Publisher.Delete(ctx, name, c)
 	if isFetched {
-		err = p.blameEviction(name, err)
+		return rec, p.blameEviction(name, err)
+	}
+	foundNothing := err != nil && object.AsRefusal(err).Reason == object.ConditionFailed && c.Present && len(c.OneOf) == 0
+	if foundNothing && p.isServedByQuery(name) {
+		c.Present = false
+		return p.Publisher.Delete(ctx, name, c)
 	}
 	return rec, err
+}
+
+// isServedByQuery reports whether a key that has no file of its own has an origin's answer to some query.
+func (p conditional) isServedByQuery(name object.Name) bool {
+	found := p.origins.cfg.Ledger.ListWithQueries(string(name), "", 1)
+	return len(found) > 0 && found[0].Name == name && !found[0].Deleted && found[0].Origin != nil
 }
 
 // Erase finds the answer to a query by its key and number, since no client can spell its name.

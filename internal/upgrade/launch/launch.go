@@ -114,7 +114,7 @@ func (l launcher) launch(ctx context.Context) (isOwnTurn bool, _ error) {
 			case ctx.Err() != nil:
 				return false, ended
 			case !hasPassed:
-			case st.Trial != "": // it has since asked for the next trial
+			case st.Trial != "" && !st.HasBegun: // it has since asked for the next trial
 				continue
 			case st.IsOnProbation && ended != nil:
 				failure = "it ended soon after its trial: " + ended.Error()
@@ -124,6 +124,10 @@ func (l launcher) launch(ctx context.Context) (isOwnTurn bool, _ error) {
 		}
 		l.Log.Warn("the new program has failed, so the box goes back", "why", failure)
 		st = state{Installed: tried.Installed, Current: tried.Current, Order: tried.Order, Failure: failure}
+		if tried.WasOnProbation {
+			st.IsOnProbation = true
+			st.Former = tried.Former
+		}
 		if err := l.store.save(st); err != nil {
 			l.Log.Warn("can't record that", "err", err)
 		}
@@ -266,7 +270,11 @@ func (r *Running) Pass() error {
 		if !st.HasBegun {
 			return st
 		}
-		return state{Installed: st.Installed, Current: r.program, IsOnProbation: true, Former: st.Current, Order: st.Order}
+		proven := st.Current
+		if st.WasOnProbation {
+			proven = st.Former
+		}
+		return state{Installed: st.Installed, Current: r.program, IsOnProbation: true, Former: proven, Order: st.Order}
 	})
 }
 
@@ -289,7 +297,7 @@ func (r *Running) Keep(program, signature []byte) error { return r.store.add(pro
 // Switch stops the box in good order, and has it start again with a program that was kept, on trial.
 func (r *Running) Switch(order, digest string) error {
 	err := r.change(func(st state) state {
-		return state{Installed: st.Installed, Current: r.program, Trial: digest, Order: order}
+		return state{Installed: st.Installed, Current: r.program, Trial: digest, Order: order, WasOnProbation: st.IsOnProbation, Former: st.Former}
 	})
 	if err == nil {
 		r.stop()

@@ -43,6 +43,8 @@ type state struct {
 	// IsOnProbation says that Current has passed so lately that a crash or a hang still takes the box back to Former.
 	IsOnProbation bool   `json:"on_probation,omitempty"`
 	Former        string `json:"former,omitempty"`
+	// WasOnProbation says that the Trial has broken that off. It goes on if the trial fails.
+	WasOnProbation bool `json:"was_on_probation,omitempty"`
 	// Failure says why that upgrade's trial failed, if it did.
 	Failure string `json:"failure,omitempty"`
 }
