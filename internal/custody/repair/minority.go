@@ -13,6 +13,8 @@ import (
 const (
 	// A box whose co-holders are mostly silent has the transport probe up to maxThirdParties other boxes, and a site-mate of each.
 	maxThirdParties = 8
+	// If both of those are silent, it probes up to maxOfOneSite there.
+	maxOfOneSite = 8
 	// probeTime is how long those probes are given before their verdict is read.
 	probeTime = 2 * time.Second
 )
@@ -64,7 +66,7 @@ func mostlySilent(answers map[roster.Site]bool) bool {
 }
 
 // thirdParties are the same each time: a fresh draw would sooner or later favour the small side of a cut.
-// Each comes with a site-mate, since one dead box says nothing of its site.
+// Each comes with a site-mate, and with more if those are silent, since a few dead boxes say nothing of their site.
 func (rp *Repairer) thirdParties(members *roster.Roster) (parties []roster.Member) {
 	for _, m := range custody.Sample(members, roster.Score(rp.self.Box, 0), maxThirdParties) {
 		if m.Site == rp.self.Site {
@@ -72,9 +74,12 @@ func (rp *Repairer) thirdParties(members *roster.Roster) (parties []roster.Membe
 		}
 		site := members.In(m.Site)
 		place := slices.IndexFunc(site, func(mate roster.Member) bool { return mate.Box == m.Box })
-		parties = append(parties, m)
-		if len(site) > 1 {
-			parties = append(parties, site[(place+1)%len(site)])
+		mates := slices.Concat(site[place:], site[:place])
+		pair := mates[:min(len(mates), 2)]
+		if slices.ContainsFunc(pair, func(mate roster.Member) bool { return !rp.cfg.Net.Link(mate.Box).Suspect }) {
+			parties = append(parties, pair...)
+		} else {
+			parties = append(parties, mates[:min(len(mates), maxOfOneSite)]...)
 		}
 	}
 	return parties

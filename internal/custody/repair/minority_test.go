@@ -199,3 +199,23 @@ func TestADeadBoxInEachOfMostSitesDoesNotHoldUpALastCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestHalfOfEachOfMostSitesDoesNotHoldUpALastCopy(t *testing.T) {
+	for place := range 4 {
+		t.Run(fmt.Sprint("from box ", place), func(t *testing.T) {
+			scenario(t, 8, 4, func(t *testing.T, n *custodytest.Network) {
+				var dead []roster.Box
+				for site := range 6 {
+					dead = append(dead, roster.Box(fmt.Sprintf("s%d-%d", site, place)), roster.Box(fmt.Sprintf("s%d-%d", site, (place+1)%4)))
+				}
+				rec := publishOn(t, n, 1, 2000, dead[0], dead[4], "s7-0")[0]
+				n.Log.SetLeader(false)
+				for _, box := range dead {
+					n.Crash(box)
+				}
+				time.Sleep(deadline)
+				n.ExpectFloor(rec, dead...)
+			})
+		})
+	}
+}

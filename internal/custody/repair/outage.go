@@ -10,13 +10,15 @@ import (
 )
 
 // When many boxes fall silent together it is nearly always a cut or a power failure, which soon ends. To copy all that they
-// hold would fill every uplink, and then be undone. So copysets that are still in two sites are repaired at one rate for the whole network.
+// hold would fill every uplink, and then be undone. So copysets that are still in two sites are repaired at a rate for the whole network.
 const (
 	outageBoxes = 16
 	// outageTime is how long a box's silence counts toward one.
 	outageTime = 3 * time.Minute
-	// That rate is outageBytesPerS, at which a copyset counts as leastOutageBytes or more, for its connections.
+	// That rate is outageBytesPerS for every outageRateBoxes that answer, and no less.
+	// A copyset counts as leastOutageBytes or more, for its connections.
 	outageBytesPerS  = 50_000_000
+	outageRateBoxes  = 200
 	leastOutageBytes = 2_000_000
 )
 
@@ -47,7 +49,8 @@ func outageCost(set object.Copyset, layout custody.Layout) time.Duration {
 	if !canWait(set, layout) {
 		return 0
 	}
-	return time.Duration(max(set.Bytes, leastOutageBytes)) * (time.Second / outageBytesPerS)
+	answering := max(outageRateBoxes, len(layout.Roster.Members())-len(layout.Silent))
+	return time.Duration(max(set.Bytes, leastOutageBytes)) * (time.Second / outageBytesPerS) / time.Duration(answering) * outageRateBoxes
 }
 
 // canWait reports whether a copyset lacks only one silent holder, and is still in two sites.

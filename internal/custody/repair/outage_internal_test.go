@@ -46,3 +46,17 @@ func TestInAnOutageOnlyLastCopiesAreAssignedFasterThanTheNetworksRate(t *testing
 		}
 	})
 }
+
+func TestTheRateOfRepairInAnOutageGrowsWithTheBoxesThatAnswer(t *testing.T) {
+	set, _ := outageLedger{}.Copyset(1)
+	for boxes, want := range map[int]time.Duration{20: time.Second, outageRateBoxes: time.Second, 10 * outageRateBoxes: time.Second / 10} {
+		members := []roster.Member{{Box: "a", Site: "a"}, {Box: "b", Site: "b"}, {Box: "x", Site: "x"}}
+		for i := range boxes - 2 {
+			members = append(members, roster.Member{Box: roster.Box(fmt.Sprint(i))})
+		}
+		layout := custody.Layout{Roster: roster.New(members), Silent: map[roster.Box]bool{"x": true}}
+		if cost := outageCost(set, layout); cost != want {
+			t.Errorf("among %d boxes a copyset takes %v, want %v", boxes, cost, want)
+		}
+	}
+}
