@@ -41,3 +41,20 @@ Where under a quarter are well, nobody stands aside, but the well boxes pass the
 
 Readers' notices now wait in a line of their own for each connection, and the ledger's are taken at once. A goroutine for each chunk was not built: thousands would meet at the fetcher's lock.
 The ledger's messages have their own allowance of handlers, and those of up to 16 KB pass readers' chunks in the sender's queue.
+
+Watchers that share a lock with readers are told from one queue of 4,096 changes. If that fills, the ledger does wait: to drop a change could leave an erased copy on the disk.
+Custody's watchers stay inside `apply`, since deletions rest on their order.
+
+## The lead
+
+The leader has readers, and its CPU is cut by steps. Before, publishes elsewhere took over 0.5 s for 18 s or more, and the lead moved only if the box stalled altogether. Now that is 8 s, most of it
+the 5 s of slow commits and the 2 s of a rehearsal. The parts were not timed apart, but publishes still took 2 s until the lead moved: a goroutine that is ready waits behind every reader's, whatever its lock.
+
+| option | verdict |
+| --- | --- |
+| Keep ten minutes between moves, but not for a leader that is busy. | Not built. Any other cause of slowness would still have had to wait. |
+| A short rest between moves. | Not built. Where the role itself is too much, as [among 4,000 boxes](handing-over.md#the-verdict-was-the-wrong-measure), the lead would move for ever. |
+| Move only for the leader's own lag. | Not built. A leader on a bad cable would still make every publish take a second. |
+| **A voter remembers for ten minutes the commits for which it gave the lead up, and is no heir unless the leader's take twice as long.** | Built. It needs no word in the heartbeats, and a bad heir can hand back. |
+
+A commit's time is the median of five, so that one pause moves nothing.

@@ -139,6 +139,7 @@ func (b *box) wireNetwork() error {
 		Ledger: ledger.Config{
 			Cramped:   b.diskFull.Load,
 			Lag:       b.liveness.Lag,
+			Listened:  b.liveness.Since,
 			Lateness:  b.liveness.Lateness,
 			Dir:       files.Dir,
 			Progress:  files.Progress,

@@ -22,7 +22,7 @@ import (
 // share their questions. See journal/signed-acknowledgement.md.
 
 const (
-	// saveTime is allowed for other boxes to hear of an entry and sync it.
+	// saveTime is allowed for other boxes to hear of an entry and sync it, beside the round trips that their answers take.
 	saveTime = 3 * time.Second
 	// The first boxes get firstSaversTime, which is three far round trips. Then moreSavers are asked at a time, every saveRoundTime.
 	firstSaversTime = 250 * time.Millisecond
@@ -79,8 +79,6 @@ func (s *savers) askAhead(ctx context.Context) {
 
 // await returns once an entry that this box and the leader have is on three boxes in two sites. A version's holders are a hint.
 func (s *savers) await(ctx context.Context, position object.Version, leader roster.Box, holders []roster.Box) error {
-	ctx, cancel := context.WithTimeout(ctx, saveTime)
-	defer cancel()
 	asked := s.first(leader, holders)
 	candidates := sync.OnceValue(func() []roster.Box { return s.candidates(leader, holders) })
 	askMore := func() bool {
@@ -116,6 +114,9 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 			if time.Since(began) >= spareSaverTime && s.suffice(saved) {
 				return s.checkOwn()
 			}
+			if !slices.ContainsFunc(asked, func(box roster.Box) bool { return time.Since(began) < s.timeFor(box) }) {
+				return ErrUnsaved
+			}
 			askMore()
 			roundBegan = time.Now() // those that failed are asked again
 			roundOver = time.After(saveRoundTime)
@@ -123,6 +124,12 @@ func (s *savers) await(ctx context.Context, position object.Version, leader rost
 			return ErrUnsaved
 		}
 	}
+}
+
+// timeFor is how long a box has to say that it has synced an entry.
+func (s *savers) timeFor(box roster.Box) time.Duration {
+	member, _ := s.catalog.Roster().Lookup(box)
+	return peer.Allow(s.net, member, saveTime)
 }
 
 // review sorts boxes into those that have synced a position and those that still may, and asks any that has yet to be asked about it.
@@ -159,7 +166,7 @@ func (s *savers) askLocked(ctx context.Context, box roster.Box, position object.
 	b.open++
 	s.of[box] = b
 	go func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveTime)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.timeFor(box))
 		defer cancel()
 		place, _ := wire.Ask[catalog.Place](ctx, s.net, box, peer.KindLedgerSave, peer.Urgent, position)
 		s.note(box, position, place)
@@ -186,7 +193,7 @@ func (s *savers) note(box roster.Box, asked object.Version, place catalog.Place)
 
 // answerSave says how far this box has synced its log, once that is as far as a position.
 func (l *Ledger) answerSave(ctx context.Context, _ roster.Member, position object.Version) (catalog.Place, error) {
-	ctx, cancel := context.WithTimeout(ctx, saveTime)
+	ctx, cancel := context.WithTimeout(ctx, writeTime) // or until the asker gives up
 	defer cancel()
 	if err := l.awaitOwn(ctx, position); err != nil {
 		return catalog.Place{}, err

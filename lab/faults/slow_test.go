@@ -75,31 +75,24 @@ func TestASlowBoxLosesItsRolesAndGetsThemBack(t *testing.T) {
 	}
 }
 
-// The cable worsens by steps, since one long silence would end in an election.
 func TestTheLeadLeavesABoxWhoseCableMakesCommitsSlowAndNotBefore(t *testing.T) {
 	tr := begin(t, 5, 1)
 	tr.load()
 	leader := tr.voters()[0]
 	tr.open(judge.Outage{What: "slow-link", Box: leader.Name}, leader)
-	worsen := func(from, to time.Duration) {
-		for delay := from; delay <= to; delay += 100 * time.Millisecond {
-			harness.Must(t, dev.SetCable(tr.Dir, leader.Name, links.Cable{Delay: delay}))
-			time.Sleep(2 * time.Second)
-		}
-	}
 	hasMoved := func() error {
 		if !strings.Contains(string(harness.Do("GET", leader.AdminURL+"/metrics", nil).Body), "\ntidewater_ledger_leader 0\n") {
 			return fmt.Errorf("%s still leads", leader.Name)
 		}
 		return nil
 	}
-	worsen(100*time.Millisecond, 200*time.Millisecond)
+	harness.Must(t, dev.SetCable(tr.Dir, leader.Name, links.Cable{Delay: 25 * time.Millisecond}))
 	time.Sleep(40 * time.Second)
 	if hasMoved() == nil {
-		t.Error("the lead moved while commits took half a second")
+		t.Error("the lead moved while commits took a tenth of a second")
 	}
-	worsen(300*time.Millisecond, 1100*time.Millisecond)
-	harness.Within(t, time.Minute, "another box leads", hasMoved)
+	harness.Must(t, dev.SetCable(tr.Dir, leader.Name, links.Cable{Delay: 200 * time.Millisecond}))
+	harness.Within(t, 30*time.Second, "another box leads", hasMoved)
 	harness.Must(t, dev.SetCable(tr.Dir, leader.Name, links.Cable{}))
 	tr.end(leader)
 	tr.finish()

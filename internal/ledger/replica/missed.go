@@ -14,7 +14,7 @@ import (
 
 const (
 	// A box whose sync has taken lateAfter says that its disk is sick. It answers as any box that is behind, since its lease
-	// is not renewed meanwhile. After hungAfter it answers only what a trusted box vouches for.
+	// is not renewed meanwhile. Time in which the box could not run doesn't count. After hungAfter it answers only what a trusted box vouches for.
 	lateAfter = 2 * time.Second
 	hungAfter = 20 * time.Second
 	// tendEvery is how often a box looks whether its disk has hung, or has recovered.
@@ -74,7 +74,7 @@ func (r *Replica) OnlySyncHangs() bool {
 }
 
 func (r *Replica) diskError(syncTime time.Duration) error {
-	if since := r.writingSince.Load(); since != nil && time.Since(*since) > syncTime {
+	if since := r.writingSince.Load(); since != nil && time.Since(*since) > syncTime && r.Listened(*since) > lateAfter {
 		return errLate
 	}
 	if m := r.openMiss(); m != nil {

@@ -112,7 +112,7 @@ func (n *node) gatherTime() time.Duration {
 	if n.leaderState == nil {
 		return leastGatherTime
 	}
-	return min(max(n.leaderState.pace.took/batchesPerCommit, leastGatherTime), mostGatherTime)
+	return min(max(n.leaderState.pace.took[0]/batchesPerCommit, leastGatherTime), mostGatherTime)
 }
 
 // propose appends one proposal and all that wait behind it.
@@ -264,12 +264,13 @@ func (n *node) settle() {
 		}
 		return confirmed
 	})
+	if len(lead.accepted) > 0 && lead.accepted[0].index <= applied {
+		lead.pace.note(lead.accepted[0].offered, time.Now())
+	}
 	for len(lead.accepted) > 0 && lead.accepted[0].index <= applied {
 		p := lead.accepted[0]
 		p.outcome <- Receipt{Position: object.Version(p.index), Term: lead.term}
 		lead.accepted = lead.accepted[1:]
-		lead.pace.took = time.Since(p.offered)
-		lead.pace.ended = time.Now()
 	}
 }
 

@@ -43,21 +43,22 @@ type node struct {
 	disk  *seatDisk
 	made  time.Time
 
-	leader    atomic.Uint64
-	leadTerm  atomic.Uint64                           // zero unless it leads
-	applied   atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
-	lastDate  atomic.Pointer[dateReading]             // the last that it proposed, as a leader
-	saving    diskWork                                // the seat's file, on the disk's goroutine
-	applying  diskWork                                // the replica, on the applier's
-	heldStill atomic.Bool                             // see waitOutStall
-	inbox     chan inboundMessage
-	proposals chan *proposal
-	tasks     chan func()
-	writes    chan raftpb.Message   // to the disk's goroutine, one batch at a time
-	applies   chan []raftpb.Message // to the applier, all that has gathered
-	elected   chan struct{}         // wakes dateTerms
-	slowTerms chan uint64           // wakes seekFasterLeader
-	done      chan struct{}
+	leader     atomic.Uint64
+	leadTerm   atomic.Uint64                           // zero unless it leads
+	applied    atomic.Pointer[raftpb.SnapshotMetadata] // a point that both Raft and the replica have passed
+	lastDate   atomic.Pointer[dateReading]             // the last that it proposed, as a leader
+	saving     diskWork                                // the seat's file, on the disk's goroutine
+	applying   diskWork                                // the replica, on the applier's
+	heldStill  atomic.Bool                             // see waitOutStall
+	ledSlowly  atomic.Pointer[slowSpell]               // the last for which it gave up the lead
+	inbox      chan inboundMessage
+	proposals  chan *proposal
+	tasks      chan func()
+	writes     chan raftpb.Message   // to the disk's goroutine, one batch at a time
+	applies    chan []raftpb.Message // to the applier, all that has gathered
+	elected    chan struct{}         // wakes dateTerms
+	slowSpells chan slowSpell        // wakes seekFasterLeader
+	done       chan struct{}
 
 	raft        *raft.RawNode
 	unsaved     []raftpb.Message // waiting for writes to have room
@@ -101,22 +102,22 @@ func newNode(v *Voter, disk *seatDisk) (*node, error) {
 		return nil, fmt.Errorf("start Raft in seat %d: %w", disk.id, err)
 	}
 	n := &node{
-		made:      time.Now(),
-		voter:     v,
-		disk:      disk,
-		raft:      rn,
-		ledAt:     time.Now(),
-		inbox:     make(chan inboundMessage, inboxMessages),
-		proposals: make(chan *proposal, batchProposals),
-		tasks:     make(chan func()),
-		writes:    make(chan raftpb.Message, inboxMessages),
-		applies:   make(chan []raftpb.Message),
-		elected:   make(chan struct{}, 1),
-		slowTerms: make(chan uint64, 1),
-		done:      make(chan struct{}),
-		links:     newLinkWatch(),
-		boxes:     map[uint64]roster.Box{},
-		heard:     map[uint64]time.Time{},
+		made:       time.Now(),
+		voter:      v,
+		disk:       disk,
+		raft:       rn,
+		ledAt:      time.Now(),
+		inbox:      make(chan inboundMessage, inboxMessages),
+		proposals:  make(chan *proposal, batchProposals),
+		tasks:      make(chan func()),
+		writes:     make(chan raftpb.Message, inboxMessages),
+		applies:    make(chan []raftpb.Message),
+		elected:    make(chan struct{}, 1),
+		slowSpells: make(chan slowSpell, 1),
+		done:       make(chan struct{}),
+		links:      newLinkWatch(),
+		boxes:      map[uint64]roster.Box{},
+		heard:      map[uint64]time.Time{},
 	}
 	return n, nil
 }
@@ -309,7 +310,6 @@ func (n *node) step(in inboundMessage) {
 	}
 	n.noteLateVote(in.message)
 	n.noteAnswer(in.message)
-	n.voter.hearSlowMoveBar(in.message)
 	n.committing.hear(in.message)
 	_ = n.raft.Step(in.message) // it refuses only what it has no use for, such as a removed seat's answers
 }
@@ -333,9 +333,6 @@ func (n *node) send(m raftpb.Message) {
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()
-	}
-	if carriesSlowMoveBar(m) {
-		m.RejectHint = uint64(n.voter.slowMoveBar())
 	}
 	if body, err := m.Marshal(); err == nil && box != "" && n.allows(m) {
 		n.voter.Net.Send(box, peer.Message{Kind: peer.KindRaft, Class: peer.Urgent, Ahead: true, Body: body})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	// askTime is allowed for a status, over a connection that may be cold.
+	// askTime is allowed for a status, over a connection that may be cold, beside the round trips.
 	askTime = time.Second
 	// witnesses is how many boxes are asked besides the voters, in case a
 	// disk is so old that its voters were few, or have all been replaced.
@@ -119,13 +118,16 @@ func (v *Voter) askStatuses(ctx context.Context, boxes []roster.Box) map[roster.
 
 // askStatusesUntil is askStatuses, but waits for no more once it has enough.
 func (v *Voter) askStatusesUntil(ctx context.Context, boxes []roster.Box, enough func(map[roster.Box]voterStatus) bool) map[roster.Box]voterStatus {
-	ctx, cancel := context.WithTimeout(ctx, askTime)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := map[roster.Box]voterStatus{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, box := range boxes {
 		wg.Go(func() {
+			member, _ := v.Replica.Catalog.Roster().Lookup(box)
+			ctx, stop := context.WithTimeout(ctx, peer.Allow(v.Net, member, askTime))
+			defer stop()
 			s, err := wire.Ask[voterStatus](ctx, v.Net, box, peer.KindLedgerStanding, peer.Urgent, struct{}{})
 			if err != nil {
 				return
@@ -158,11 +160,14 @@ func (v *Voter) resume(disk *seatDisk, c rejoinTerms) error {
 	return v.rebase(disk, state)
 }
 
+// errUnseated is no fault. A box that comes back may hear that its seat was given away at any moment before it sits.
+var errUnseated = errors.New("the seat has been given to another box")
+
 // rebase durably gives a seat that is not running a state, and everything that the replica knows to be committed.
 func (v *Voter) rebase(disk *seatDisk, state raftpb.HardState) error {
 	summary := v.Replica.Catalog.Summary()
 	if _, seated := summary.VoterSet.Seat(disk.id); !seated {
-		return fmt.Errorf("rebase seat %d: it was lost meanwhile", disk.id)
+		return errUnseated
 	}
 	base := baseOf(summary)
 	if err := disk.absorb(disk.leadingOn(base, seatFrame{State: state})); err != nil {

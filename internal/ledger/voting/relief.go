@@ -12,7 +12,7 @@ import (
 
 // Every site orders a busy publisher's new versions from that box, so its work grows with the
 // network. Such a voter gives its seat to a steward that publishes far less. If it leads, it first
-// hands over, and its successor makes the change.
+// hands over, and its successor makes the change. Each takes a window's count, which spaces them.
 
 const (
 	// Among fewer than reliefSites sites, a publisher's work is too little to be worth a change.
@@ -60,7 +60,7 @@ func (s *reconfigurer) relieveBusyVoter(ctx context.Context, members []member) {
 	summary := s.voter.Replica.Catalog.Summary()
 	all := s.voter.Replica.Catalog.Roster()
 	isWhole := len(members) == MaxVoters && !slices.ContainsFunc(members, func(m member) bool { return m.health != healthy })
-	if !isWhole || len(all.Sites()) < reliefSites || time.Since(s.relief.began) < slowMoveEvery {
+	if !isWhole || len(all.Sites()) < reliefSites {
 		return
 	}
 	uploads := s.countUploads(ctx, summary)
@@ -85,12 +85,11 @@ func (s *reconfigurer) relieveBusyVoter(ctx context.Context, members []member) {
 		return
 	}
 	s.do(ctx, func() {
-		if !s.leadsIn(s.term) || s.voter.slowMoveBar() > 0 {
+		if !s.leadsIn(s.term) {
 			return
 		}
 		heirs := slices.DeleteFunc(s.fitHeirs(), func(seat catalog.Seat) bool { return !isQuiet(seat.Box) })
 		if len(heirs) > 0 {
-			s.voter.slowMoveBarred.Store(new(time.Now().Add(slowMoveEvery)))
 			s.handOver(heirs, "this box takes most uploads, and is to lose its seat")
 		}
 	})

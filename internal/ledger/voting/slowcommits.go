@@ -1,12 +1,11 @@
 package voting
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"harborline.example/tidewater/internal/ledger/catalog"
 	"harborline.example/tidewater/internal/object"
@@ -16,112 +15,119 @@ import (
 	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
-// When commits have long been slow, the leader has each other voter rehearse: that voter times how
-// soon a majority answer it, and adds their disks' time. The lead goes to one that is much faster,
-// and then stays there for a while, since a rehearsal lacks the leader's load.
+// When commits stay slow, the leader has each other voter rehearse: that voter times how soon a
+// majority answer it, and adds their disks' time. The lead goes to one that is much faster. A rehearsal
+// lacks the leader's load, so a voter that has lately been about as slow in office declines. Where
+// the role itself is too much, it therefore goes round the voters once, and no more.
 
 const (
 	// Commits are slow once they have taken over slowCommit for slowFor more than they have not.
-	slowCommit = 2 * time.Second
-	slowFor    = 30 * time.Second
-	// commitMemory is how long the last commit's time stands for the present, if none follows it.
+	// That is a far round trip and two syncs.
+	slowCommit = 200 * time.Millisecond
+	slowFor    = 5 * time.Second
+	// longestSample is the most that one pause counts for, since it says little about those to come.
+	longestSample = 2 * time.Second
+	// The usual time is the median of the last commitsKept. It stands for commitMemory, if no commit follows.
+	commitsKept  = 5
 	commitMemory = 10 * time.Second
-	// An heir must keep within fastCommit in each of rehearsalRounds. Those are a tick apart, so as
-	// to span a starved box's pauses.
-	fastCommit      = slowCommit / 4
+	// An heir must be fasterBy times as fast, and within fastCommit, in each of rehearsalRounds. Those
+	// are a tick apart, so as to span a starved box's pauses.
+	fasterBy        = 3
+	fastCommit      = 500 * time.Millisecond
 	rehearsalRounds = 8
 	rehearsalTime   = 10 * time.Second
 	// slowMoveTime is how long the leader then tries to hand over.
 	slowMoveTime = 10 * time.Second
-	// slowMoveEvery is the least time between two moves for slow commits or for uploads, in the whole
-	// network.
-	slowMoveEvery = 10 * time.Minute
+	// officeMemory is how long a voter that has given up the lead goes by the commits that it then had.
+	officeMemory = 10 * time.Minute
+	// An operator is told of commits that take over worryingCommit.
+	worryingCommit = 2 * time.Second
 )
 
 // A commitPace is a leader's measure of its own commits.
 type commitPace struct {
-	// took is the time of the last commit, which ended at ended.
-	took  time.Duration
+	// took has the times of the last commits, newest first. That one ended at ended.
+	took  [commitsKept]time.Duration
 	ended time.Time
 	// slowness is the time for which commits have been slow, less that for which they have not.
 	slowness time.Duration
 	sampled  time.Time
+	sought   time.Time // when an heir last was
 	// faster are the voters that did well in the rehearsals that ended at rehearsed.
 	faster    []roster.Box
 	rehearsed time.Time
 }
 
-// sample takes how long the oldest open proposal has waited, and reports whether commits have been
-// slow for long enough to seek an heir. That is due again after another rehearsalTime of them, since
-// one slow sync spoils a rehearsal.
-func (p *commitPace) sample(now time.Time, waited time.Duration) (isDue bool) {
-	step := min(now.Sub(p.sampled), slowCommit) // one pause says little about those to come
+// A slowSpell is a leader's commits that have been slow.
+type slowSpell struct {
+	term uint64
+	took time.Duration
+	at   time.Time
+}
+
+func (p *commitPace) note(offered, now time.Time) {
+	copy(p.took[1:], p.took[:])
+	p.took[0] = now.Sub(offered)
+	p.ended = now
+}
+
+func (p *commitPace) usual(now time.Time) time.Duration {
+	if now.Sub(p.ended) >= commitMemory {
+		return 0
+	}
+	sorted := p.took
+	slices.Sort(sorted[:])
+	return sorted[commitsKept/2]
+}
+
+// sample takes the time that a commit now takes, and reports whether to seek an heir. That is due
+// again after another rehearsalTime, since one slow sync spoils a rehearsal.
+func (p *commitPace) sample(now time.Time, took time.Duration) (isDue bool) {
+	step := min(now.Sub(p.sampled), longestSample)
 	p.sampled = now
-	wasSlow := p.took > slowCommit && now.Sub(p.ended) < commitMemory
-	if waited <= slowCommit && !wasSlow {
+	if took <= slowCommit {
 		step = -step
 	}
-	p.slowness = max(p.slowness+step, 0)
-	if p.slowness < slowFor {
+	p.slowness = min(max(p.slowness+step, 0), slowFor)
+	if p.slowness < slowFor || now.Sub(p.sought) < rehearsalTime {
 		return false
 	}
-	p.slowness = slowFor - rehearsalTime
+	p.sought = now
 	return true
 }
 
 // noteCommitTime runs at each of a leader's ticks, and wakes seekFasterLeader when that is due.
 func (n *node) noteCommitTime() {
 	lead := n.leaderState
-	var waited time.Duration
+	now := time.Now()
+	took := lead.pace.usual(now)
 	if len(lead.accepted) > 0 {
-		waited = time.Since(lead.accepted[0].offered)
+		took = max(took, now.Sub(lead.accepted[0].offered))
 	}
-	if lead.pace.sample(time.Now(), waited) && n.voter.slowMoveBar() == 0 {
+	if lead.pace.sample(now, took) {
 		select {
-		case n.slowTerms <- lead.term:
+		case n.slowSpells <- slowSpell{term: lead.term, took: took, at: now}:
 		default:
 		}
 	}
 }
 
-// slowMoveBar is how long it will be until the lead may move for slow commits again.
-func (v *Voter) slowMoveBar() time.Duration {
-	if until := v.slowMoveBarred.Load(); until != nil {
-		return max(time.Until(*until), 0)
-	}
-	return 0
-}
-
-// carriesSlowMoveBar reports whether a message has its sender's slowMoveBar, in RejectHint, which
-// Raft doesn't use there. So every voter knows it, and one that restarts learns it again.
-func carriesSlowMoveBar(m raftpb.Message) bool {
-	return m.Type == raftpb.MsgHeartbeat || m.Type == raftpb.MsgTimeoutNow
-}
-
-func (v *Voter) hearSlowMoveBar(m raftpb.Message) {
-	bar := min(time.Duration(m.RejectHint), slowMoveEvery)
-	if carriesSlowMoveBar(m) && bar > v.slowMoveBar() {
-		v.slowMoveBarred.Store(new(time.Now().Add(bar)))
-	}
-}
-
-// seekFasterLeader holds rehearsals each time that this node's commits have long been slow.
+// seekFasterLeader holds rehearsals each time that this node's commits have stayed slow.
 func (n *node) seekFasterLeader(ctx context.Context) {
 	for {
-		var term uint64
+		var spell slowSpell
 		select {
-		case term = <-n.slowTerms:
+		case spell = <-n.slowSpells:
 		case <-ctx.Done():
 			return
 		}
-		faster := n.voter.holdRehearsals(ctx)
-		if len(faster) == 0 {
+		faster := n.voter.holdRehearsals(ctx, spell.took)
+		if len(faster) == 0 && spell.took > worryingCommit {
 			n.voter.Log.Warn("the ledger's commits are slow, and no other voter would do much better")
-			continue
 		}
 		n.do(ctx, func() {
-			if n.leadsIn(term) {
-				n.voter.slowMoveBarred.Store(new(time.Now().Add(slowMoveEvery)))
+			if len(faster) > 0 && n.leadsIn(spell.term) {
+				n.ledSlowly.Store(&spell)
 				n.leaderState.pace.faster = faster
 				n.leaderState.pace.rehearsed = time.Now()
 			}
@@ -141,8 +147,14 @@ func (n *node) fasterHeirs() []catalog.Seat {
 	})
 }
 
+// A rehearsal is the body of a KindLedgerRehearse.
+type rehearsal struct {
+	// Took is how long the leader's commits take. The build of format 6 gives none, and asks only from 2 s on.
+	Took time.Duration `cbor:"1,keyasint,omitempty"`
+}
+
 // holdRehearsals lists the other voters that do well in one.
-func (v *Voter) holdRehearsals(ctx context.Context) (faster []roster.Box) {
+func (v *Voter) holdRehearsals(ctx context.Context, took time.Duration) (faster []roster.Box) {
 	ctx, cancel := context.WithTimeout(ctx, rehearsalTime)
 	defer cancel()
 	var mu sync.Mutex
@@ -152,7 +164,7 @@ func (v *Voter) holdRehearsals(ctx context.Context) (faster []roster.Box) {
 			continue
 		}
 		asking.Go(func() {
-			isFaster, _ := wire.Ask[bool](ctx, v.Net, box, peer.KindLedgerRehearse, peer.Urgent, struct{}{})
+			isFaster, _ := wire.Ask[bool](ctx, v.Net, box, peer.KindLedgerRehearse, peer.Urgent, rehearsal{Took: took})
 			if isFaster {
 				mu.Lock()
 				defer mu.Unlock()
@@ -165,20 +177,34 @@ func (v *Voter) holdRehearsals(ctx context.Context) (faster []roster.Box) {
 }
 
 // rehearse answers KindLedgerRehearse with whether commits would be fast if this box led.
-func (v *Voter) rehearse(ctx context.Context, from roster.Member, _ struct{}) (bool, error) {
+func (v *Voter) rehearse(ctx context.Context, from roster.Member, r rehearsal) (bool, error) {
 	if led, _ := v.Role(); !led || !from.Trusted {
 		return false, object.Refuse(object.Forbidden, "only a voter rehearses, and only for a trusted box")
+	}
+	took := cmp.Or(r.Took, worryingCommit)
+	if v.hasLedAsSlowly(took) {
+		return false, nil
 	}
 	v.rehearseOnce(ctx) // which opens the connections
 	for range rehearsalRounds {
 		due := time.Now().Add(tickEvery)
 		sleep.For(ctx, tickEvery)
 		syncs, isMajority := v.rehearseOnce(ctx)
-		if !isMajority || time.Since(due)+syncs > fastCommit {
+		if !isMajority || time.Since(due)+syncs > min(took/fasterBy, fastCommit) {
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// hasLedAsSlowly reports whether this box has lately given up the lead over commits of at least half that time.
+func (v *Voter) hasLedAsSlowly(took time.Duration) bool {
+	n := v.node.Load()
+	if n == nil {
+		return false
+	}
+	spell := n.ledSlowly.Load()
+	return spell != nil && time.Since(spell.at) < officeMemory && 2*spell.took >= took
 }
 
 // rehearseOnce returns once this voter and enough others to make a majority have answered, all with

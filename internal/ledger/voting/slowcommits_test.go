@@ -61,7 +61,7 @@ func TestALeaderWithSlowCommitsHandsOverToTheOnlyVoterThatRehearsesWell(t *testi
 		}
 		isFirst := func(box roster.Box) bool { return box == first.Net.Self().Box }
 		delayEntries(t, first, 3*time.Second, isFirst, func(box roster.Box) bool { return box != well.Net.Self().Box })
-		if leaders := leadersDuring(t, voters, slowFor-5*time.Second); len(leaders) != 1 {
+		if leaders := leadersDuring(t, voters, slowFor); len(leaders) != 1 {
 			t.Fatal("the lead moved before commits had been slow for long")
 		}
 		leaders := leadersDuring(t, voters, 25*time.Second)
@@ -75,7 +75,7 @@ func TestRehearsalsThatAPassingStallSpoiltAreSoonHeldAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		voters := seatVoters(t, 3)
 		first := commitAtAny(t, voters, time.Minute)
-		const stall = slowFor + 8*time.Second
+		const stall = 38 * time.Second
 		began := time.Now()
 		delayEntries(t, first, 3*time.Second, everybody, func(roster.Box) bool { return time.Since(began) < stall })
 		if leaders := leadersDuring(t, voters, stall-4*time.Second); len(leaders) != 1 {
@@ -92,14 +92,15 @@ func TestTheLeadStaysUnlessAMoveWouldCureSlowCommits(t *testing.T) {
 		delay     time.Duration
 		isStarved func(roster.Box) bool
 	}{
-		"commits are late but not slow": {delay: time.Second, isStarved: nobody},
-		"no voter would do better":      {delay: 3 * time.Second, isStarved: everybody},
+		"commits are late but not slow": {delay: slowCommit / 2, isStarved: nobody},
+		"no voter would do much better": {delay: time.Second, isStarved: everybody},
+		"no voter would do well":        {delay: 3 * time.Second, isStarved: everybody},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				voters := seatVoters(t, 3)
 				delayEntries(t, commitAtAny(t, voters, time.Minute), c.delay, everybody, c.isStarved)
-				if leaders := leadersDuring(t, voters, 3*slowFor); len(leaders) != 1 {
+				if leaders := leadersDuring(t, voters, 90*time.Second); len(leaders) != 1 {
 					t.Errorf("%d voters led", len(leaders))
 				}
 			})
@@ -107,15 +108,42 @@ func TestTheLeadStaysUnlessAMoveWouldCureSlowCommits(t *testing.T) {
 	}
 }
 
-func TestTheLeadMovesOnceInTenMinutesWhenWhoeverHasItIsSlow(t *testing.T) {
+func TestTheLeadGoesRoundOnceInTenMinutesWhenWhoeverHasItIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		voters := seatVoters(t, 3)
 		delayEntries(t, commitAtAny(t, voters, time.Minute), 3*time.Second, everybody, nobody)
-		if leaders := leadersDuring(t, voters, slowMoveEvery); len(leaders) != 2 {
+		if leaders := leadersDuring(t, voters, officeMemory); len(leaders) != len(voters) {
 			t.Errorf("%d voters led in the first ten minutes", len(leaders))
 		}
-		if leaders := leadersDuring(t, voters, 3*slowFor); len(leaders) != 2 {
-			t.Errorf("%d voters led just afterwards", len(leaders))
+	})
+}
+
+func TestEachLeaderThatTurnsSlowHandsOverSoonHoweverLatelyTheLeadMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := seatVoters(t, 5)
+		leader := commitAtAny(t, voters, time.Minute)
+		for round := range 3 {
+			slow := leader.Net.Self().Box
+			delayEntries(t, leader, 400*time.Millisecond, func(box roster.Box) bool { return box == slow }, nobody)
+			leaders := leadersDuring(t, voters, 15*time.Second)
+			if len(leaders) != 2 {
+				t.Fatalf("in round %d, %d voters led", round, len(leaders))
+			}
+			leader = leaders[1]
 		}
 	})
+}
+
+func TestOneLongCommitCostsNoLeaderItsOffice(t *testing.T) {
+	var pace commitPace
+	now := time.Now()
+	pace.sample(now, 0)
+	pace.note(now, now.Add(time.Minute))
+	now = now.Add(time.Minute)
+	for took := time.Minute; now.Sub(pace.ended) < time.Minute; took = pace.usual(now) {
+		if pace.sample(now, took) {
+			t.Fatalf("it sought an heir %v after the pause", now.Sub(pace.ended))
+		}
+		now = now.Add(tickEvery)
+	}
 }

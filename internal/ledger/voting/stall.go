@@ -41,6 +41,12 @@ func (w *diskWork) hasTaken(d time.Duration) bool {
 	return since != nil && time.Since(*since) > d
 }
 
+// hasHung is hasTaken, but leaves out the time for which the box itself could not run.
+func (n *node) hasHung(w *diskWork, d time.Duration) bool {
+	since := w.since.Load()
+	return since != nil && n.voter.Replica.Listened(*since) > d
+}
+
 // isStalled reports whether Raft stands still, waiting for the disk.
 func (n *node) isStalled() bool { return n.heldStill.Load() }
 
@@ -59,7 +65,7 @@ func (n *node) waitOutStall(ctx context.Context) {
 	if n.isOutpaced() {
 		toApply = stalledAfter
 	}
-	isStuck := func() bool { return n.saving.hasTaken(toSave) || n.applying.hasTaken(toApply) }
+	isStuck := func() bool { return n.hasHung(&n.saving, toSave) || n.hasHung(&n.applying, toApply) }
 	if !isStuck() {
 		return
 	}

@@ -289,3 +289,19 @@ func TestALeaderWhoseDiskAloneIsSlowHandsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatIsShortOfCPUDoesNotBlameItsDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		voters := openVoters(t, 3)
+		for _, v := range voters {
+			v.Replica.Listened = func(since time.Time) time.Duration { return time.Since(since) / 10 }
+		}
+		leader := commitAtAny(t, runVoters(t, voters), time.Minute)
+		leader.slow.Store(int64(3 * stalledAfter))
+		go leader.commit(t, time.Minute)
+		time.Sleep(2 * stalledAfter)
+		if waitingFor := leader.WaitingFor(); waitingFor != "" {
+			t.Errorf("it waits for %s", waitingFor)
+		}
+	})
+}

@@ -75,10 +75,8 @@ type Voter struct {
 	isStopping  atomic.Bool
 	leads       atomic.Uint64
 	uploads     atomic.Int64
-	// slowMoveBarred is until when the lead may not move for slow commits.
-	slowMoveBarred atomic.Pointer[time.Time]
-	sighted        atomic.Pointer[sighting]
-	sync           func(*seatDisk) error // a test's may hang
+	sighted     atomic.Pointer[sighting]
+	sync        func(*seatDisk) error // a test's may hang
 
 	mu         sync.Mutex // guards changes. Only Run makes them
 	disk       *seatDisk  // nil if it has no seat
@@ -187,7 +185,9 @@ func (v *Voter) Run(ctx context.Context) {
 		reorganised := v.Replica.Reorganised.Next()
 		var again <-chan time.Time
 		if err := v.attend(ctx); err != nil && ctx.Err() == nil {
-			v.Log.Error("stopped voting", "err", err)
+			if !errors.Is(err, errUnseated) {
+				v.Log.Error("stopped voting", "err", err)
+			}
 			v.barrier.drop() // or one that has been passed would bring it straight back to the same error
 			again = time.After(askTime)
 		} else if v.disk != nil || v.WaitingFor() != "" {

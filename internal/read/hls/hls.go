@@ -33,7 +33,7 @@ const (
 // A Catalog is what a Reader needs of the ledger.
 type Catalog interface {
 	Newest(object.Name) (object.Record, bool)
-	Watch(func(ledger.Change))
+	WatchApart(func(ledger.Change))
 	Expedite() (done func())
 }
 

@@ -29,7 +29,7 @@ type store struct {
 	watcher func(ledger.Change)
 }
 
-func (s *store) Watch(watcher func(ledger.Change)) { s.watcher = watcher }
+func (s *store) WatchApart(watcher func(ledger.Change)) { s.watcher = watcher }
 func (*store) Expedite() (done func())             { return func() {} }
 
 func (s *store) Newest(name object.Name) (object.Record, bool) {

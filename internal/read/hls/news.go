@@ -36,7 +36,7 @@ type news struct {
 func newNews(catalog Catalog) *news {
 	n := &news{catalog: catalog, waiting: map[object.Name]map[chan struct{}]bool{}}
 	n.folders, _ = simplelru.NewLRU[string, []object.Name](maxFolders, nil) // it fails only for a size of zero
-	catalog.Watch(n.noteChange)
+	catalog.WatchApart(n.noteChange)
 	return n
 }
 

@@ -1,0 +1,13 @@
+# late-links-stop-every-publish: with round trips of 3 s, no publish was acknowledged
+
+**Found by** an independent tester of how lateness spreads, after the collapse among 4,000 boxes.
+
+**Showed.** 79 publishes of 80 took effect, and got 503, though no packet was lost and the ledger had a leader.
+
+**Cause.** A third box had a fixed 3 s to say that it had synced the entry. Voters' statuses had 1 s, and a census 5.
+
+**Fix.** `peer.Allow` adds four of the round trips that a box's answers have lately taken. A suspect gets no more than before.
+
+**Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`.
+
+**Cost.** A write whose only third box is slow is refused later, within its 20 s. A lease is still 7 s, so there are round trips that no publish survives.
