@@ -167,6 +167,13 @@ func (l *load) hasLinkToSpare() bool {
 	return time.Since(l.behindAt) >= behindFor && len(l.classOf(l.weight).waiting) == 0
 }
 
+// wasPromptAt reports whether a whole chunk has reached another site promptly since about some moment. If so, the link is not what is slow.
+func (b *backlog) wasPromptAt(moment time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.classOf(object.ChunkBytes).promptAt.After(moment.Add(-promptTime))
+}
+
 // leave undoes enter.
 func (l *load) leave() {
 	l.mu.Lock()
@@ -210,7 +217,7 @@ func (l *load) noteCarried(bytes int, began time.Time, onDisk, roundTrip time.Du
 func (b *backlog) admitLocked() {
 	for i := range b.classes {
 		class := &b.classes[i]
-		for len(class.waiting) > 0 && (class.sending == 0 || b.fitsLocked(class.waiting[0].weight)) {
+		for len(class.waiting) > 0 && (class.sendingBytes == 0 || b.fitsLocked(class.waiting[0].weight)) {
 			class.add(1, class.waiting[0].weight)
 			class.waiting[0].verdict <- nil
 			class.waiting = class.waiting[1:]

@@ -66,7 +66,7 @@ func (c *chain) carry(ctx context.Context, p forwardedChunk) {
 			return nil
 		}
 		began := time.Now()
-		err := c.sendEncoded(ctx, to.Box, p.encoded)
+		_, err := c.deliverUnlessStopped(ctx, to.Box, p.encoded)
 		if err == nil && time.Since(began) > c.scaledByLoad(takeTimeout) { // along a chain there may be no other to compare it with
 			c.cfg.Net.Straggled(to.Box, windowBytes)
 		}
@@ -108,7 +108,7 @@ func (c *chain) order(ctx context.Context, h hop, p forwardedChunk) (taken bool,
 	}
 	order := &take{From: h.from, Length: p.length, Sum: p.sum}
 	encoded, _ := cbor.Marshal(piece{Upload: c.draft.Upload, Offset: p.offset, Take: order}) // can't fail
-	r, err := c.deliver(ctx, h.to, encoded)
+	r, err := c.deliverUnlessStopped(ctx, h.to, encoded)
 	if _, refused := errors.AsType[*object.Refusal](err); refused {
 		err = nil // it may only have too many orders in hand
 	}
@@ -116,4 +116,28 @@ func (c *chain) order(ctx context.Context, h hop, p forwardedChunk) (taken bool,
 		c.broken.Store(h, true)
 	}
 	return r.Taken, err
+}
+
+// deliverUnlessStopped gives up a holder whose disk has stopped taking writes. The chunks that wait for it would
+// otherwise keep other uploads from the link. It may be recalled, if no other box can stand in.
+func (c *chain) deliverUnlessStopped(ctx context.Context, to roster.Box, encoded []byte) (receipt, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began := time.Now()
+	writes := feat{box: to}
+	var check func()
+	check = func() {
+		isIdle := c.idleFor(writes, time.Since(began)) >= stoppedAfter
+		if isIdle && c.backlog.wasPromptAt(began) && len(c.surviving(slices.Concat(c.mates, c.far))) > 1 {
+			cancel(errNotNeeded)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(promptTime, check)
+		}
+	}
+	defer time.AfterFunc(stoppedAfter, check).Stop()
+	r, err := c.deliver(ctx, to, encoded)
+	if err == nil {
+		c.feats.Store(writes, time.Now())
+	}
+	return r, err
 }

@@ -2,25 +2,13 @@ package publish
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
-	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-)
-
-// One publish gives up after this many boxes have failed it. Boxes are asked in order of
-// their believed room, and a refusal for room or for a failing disk costs only a round trip, so
-// those are allowed more.
-const (
-	maxFullBoxes   = 96
-	maxFailedBoxes = 16
 )
 
 // The boxes being waited for are checked once in each of their step's grace. One that was suspect
@@ -28,64 +16,103 @@ const (
 // is found silent after about 600.
 const silentChecks = 2
 
+// recruitAgain is how often a stand-in is sought while there was none, or no retry to spare for one.
+const recruitAgain = 2 * time.Second
+
 var errNotNeeded = errors.New("other boxes were quicker")
 
-// gather runs a step on boxes of custody's choosing until, with have, those on which it succeeded
-// make a floor. Beside a box that is silent or straggles it asks a stand-in, and takes whichever is
-// first. The other is lost to this upload.
-func (u *upload) gather(ctx context.Context, have []roster.Member, bytes int64, step step) ([]roster.Member, error) {
-	type result struct {
-		roster.Member
-		err error
-	}
-	results := make(chan result)
-	waiting := map[roster.Member]*attempt{}
-	steps := race{Publisher: u.Publisher, step: step}
-	have = slices.Clone(have)
-	asking, cancel := context.WithCancel(ctx)
+// A gathering runs a step on boxes of custody's choosing until those on which it succeeded make a floor. Beside a box
+// that is silent or straggles it asks a stand-in, and takes whichever is first. The other is lost to this upload.
+type gathering struct {
+	*upload
+	ctx     context.Context
+	cancel  context.CancelFunc
+	bytes   int64
+	steps   race
+	have    []roster.Member
+	waiting map[roster.Member]*attempt
+	results chan result
+	// mayRecruit, if set, is asked before any box is chosen.
+	mayRecruit func() bool
+}
+
+type result struct {
+	roster.Member
+	err error
+}
+
+// gather begins a gathering among boxes that have room for so many bytes. Its caller must finish it.
+func (u *upload) gather(ctx context.Context, bytes int64, step step) *gathering {
+	g := &gathering{upload: u, bytes: bytes, steps: race{Publisher: u.Publisher, step: step}}
+	g.ctx, g.cancel = context.WithCancel(ctx)
+	g.waiting = map[roster.Member]*attempt{}
+	g.results = make(chan result)
+	return g
+}
+
+// ask enters a box for a race.
+func (g *gathering) ask(m roster.Member, in *race) {
+	g.waiting[m] = &attempt{race: in, began: time.Now()}
+	go func() { g.results <- result{m, in.run(g.ctx, m)} }()
+}
+
+func (g *gathering) finish() ([]roster.Member, error) {
 	defer func() {
-		cancel()
-		for range len(waiting) {
-			u.recordOutcome((<-results).Member, errNotNeeded)
+		g.cancel()
+		for range len(g.waiting) {
+			g.recordOutcome((<-g.results).Member, errNotNeeded)
 		}
 	}()
-	checks := time.NewTicker(step.grace)
+	checks := time.NewTicker(g.steps.grace)
 	defer checks.Stop()
 
-	for changed := true; !custody.Whole(floorOf(have)); {
-		if ctx.Err() != nil {
+	var recruited time.Time
+	for changed := true; !custody.Whole(floorOf(g.have)); {
+		if g.ctx.Err() != nil {
 			return nil, object.Refuse(object.NotNow, "the publish was given up before it was saved")
 		}
-		if changed {
-			recruits := u.recruits(have, waiting, bytes)
-			u.dispatch(recruits)
+		if changed && (g.mayRecruit == nil || g.mayRecruit()) {
+			recruited = time.Now()
+			recruits := g.recruits(g.have, g.waiting, g.bytes)
+			g.dispatch(recruits)
 			for _, m := range recruits {
-				waiting[m] = &attempt{began: time.Now()}
-				go func() { results <- result{m, step.run(asking, m)} }()
+				g.ask(m, &g.steps)
 			}
 		}
-		if len(waiting) == 0 {
-			return nil, u.refusal(bytes)
+		if len(g.waiting) == 0 {
+			return nil, g.refusal(g.bytes)
 		}
 		select {
-		case r := <-results:
-			u.recordOutcome(r.Member, r.err)
-			if r.err == nil {
-				have = append(have, r.Member)
-				u.retries.earn()
-				steps.finished(r.Member, time.Since(waiting[r.Member].began))
+		case r := <-g.results:
+			g.recordOutcome(r.Member, r.err)
+			if a := g.waiting[r.Member]; r.err == nil {
+				g.have = append(g.have, r.Member)
+				g.retries.earn()
+				a.finished(r.Member, time.Since(a.began))
 			}
-			delete(waiting, r.Member)
+			delete(g.waiting, r.Member)
 			changed = true
 		case <-checks.C:
-			changed = u.markLate(waiting, &steps)
+			changed = g.markLate() || time.Since(recruited) >= recruitAgain
 		}
 	}
-	return floorOf(have), nil
+	return floorOf(g.have), nil
+}
+
+// isShort reports whether the boxes that have finished, or are counted on to, make no floor.
+func (g *gathering) isShort() bool {
+	hoped := slices.Clone(g.have)
+	for m, a := range g.waiting {
+		if !a.late {
+			hoped = append(hoped, m)
+		}
+	}
+	return !custody.Whole(hoped)
 }
 
 // An attempt is a step that one box has yet to finish.
 type attempt struct {
+	*race
 	began time.Time
 	// suspect is how many checks in a row have found the box so.
 	suspect int
@@ -94,74 +121,17 @@ type attempt struct {
 }
 
 // markLate reports whether any box has just become late.
-func (u *upload) markLate(waiting map[roster.Member]*attempt, steps *race) (news bool) {
-	for m, a := range waiting {
+func (g *gathering) markLate() (news bool) {
+	for m, a := range g.waiting {
 		a.suspect++
-		if !u.cfg.Net.Link(m.Box).Suspect {
+		if !g.cfg.Net.Link(m.Box).Suspect {
 			a.suspect = 0
 		}
-		late := a.suspect >= silentChecks || steps.straggles(m, time.Since(a.began))
+		late := a.suspect >= silentChecks || a.straggles(m, time.Since(a.began))
 		news = news || late && !a.late
 		a.late = late
 	}
 	return news
-}
-
-// recruits returns the boxes to ask now, supposing that all who are waited for will succeed unless
-// they are late.
-func (u *upload) recruits(have []roster.Member, waiting map[roster.Member]*attempt, bytes int64) []roster.Member {
-	hoped := slices.Clone(have)
-	lateSites := map[roster.Site]bool{}
-	maySpareMetered := false // which is worth the wait for a late box, until that fails
-	for m, a := range waiting {
-		if !a.late {
-			hoped = append(hoped, m)
-		} else {
-			lateSites[m.Site] = true
-			maySpareMetered = maySpareMetered || !m.Metered
-		}
-	}
-	refusals := 0
-	failures := 0
-	mayUseLeaving := false // only for a box that is down, or a drain would take all that the others had no room or time for
-	for _, err := range u.outcomes {
-		if declined(err) {
-			refusals++
-		} else if err != nil {
-			failures++
-			mayUseLeaving = mayUseLeaving || err != errNotNeeded
-		}
-	}
-	askedEnough := refusals >= maxFullBoxes || failures+len(waiting) >= maxFailedBoxes
-	if custody.Whole(hoped) || askedEnough {
-		return nil
-	}
-	// The first three are free, and so is one for each that declined.
-	isRetry := len(u.outcomes)+len(waiting)-refusals >= custody.FloorBoxes
-	if isRetry && !u.retries.spend(time.Now()) {
-		return nil
-	}
-	members := u.cfg.Ledger.Roster()
-	return u.families.of(members).Choose(custody.Need{
-		Rotation:      u.families.rotation(u.cfg.Net.Self().Box),
-		Cost:          u.cost,
-		Bytes:         bytes,
-		Home:          u.cfg.Net.Self().Site,
-		Have:          floorOf(hoped),
-		Seed:          binary.BigEndian.Uint64(u.draft.Upload[:]) + uint64(len(u.outcomes)), // so that each choice is among other boxes
-		MayUseLeaving: mayUseLeaving,
-		Candidate: func(m roster.Member) custody.Candidate {
-			p := u.candidate(m)
-			present, isEnrolled := members.Lookup(m.Box) // the family may be a little older
-			p.RuledOut = p.RuledOut || !isEnrolled || present.Draining && !mayUseLeaving || present.Metered && maySpareMetered
-			p.Slow = p.Slow || m.Site != u.cfg.Net.Self().Site && custody.IsTooThin(members.Venue(m.Site), bytes)
-			for asked := range waiting {
-				p.RuledOut = p.RuledOut || asked.Box == m.Box
-			}
-			p.Suspect = p.Suspect || lateSites[m.Site]
-			return p
-		},
-	})
 }
 
 // floorOf returns the first of these boxes that make a floor, or as much of one as they can.
@@ -175,95 +145,4 @@ func floorOf(boxes []roster.Member) (floor []roster.Member) {
 		}
 	}
 	return floor
-}
-
-// each runs step on all the boxes at once, and returns those that have not failed.
-func (u *upload) each(boxes []roster.Member, step func(roster.Member) error) []roster.Member {
-	var steps sync.WaitGroup
-	for _, m := range boxes {
-		steps.Go(func() { u.recordOutcome(m, step(m)) })
-	}
-	steps.Wait()
-	return u.surviving(boxes)
-}
-
-// recordOutcome keeps a box's first failure, and tells it to drop what it has staged.
-func (u *upload) recordOutcome(m roster.Member, err error) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.outcomes[m] != nil {
-		return
-	}
-	u.outcomes[m] = err
-	if err != nil && err != errFull {
-		u.cfg.Net.Send(m.Box, u.unstageMessage(unstage{}))
-	}
-}
-
-// surviving returns those of the boxes that have not failed this upload.
-func (u *upload) surviving(boxes []roster.Member) []roster.Member {
-	return slices.DeleteFunc(slices.Clone(boxes), u.failed)
-}
-
-func (u *upload) failed(m roster.Member) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	return u.outcomes[m] != nil
-}
-
-// candidate is what this upload has learnt of a box, for custody to choose by.
-func (u *upload) candidate(m roster.Member) custody.Candidate {
-	link := u.cfg.Net.Link(m.Box)
-	p := custody.Candidate{FloorBytes: u.disks.estimate(m.Box), Suspect: link.Suspect, Slow: link.Slow || link.Late}
-	p.Suspect = p.Suspect || u.disks.isFaulty(m.Box) || u.cfg.Distrusts != nil && u.cfg.Distrusts(m.Box)
-	for asked, err := range u.outcomes {
-		if err == nil {
-			continue
-		}
-		if asked.Box == m.Box {
-			p.RuledOut = true
-		}
-		// Sites are cut off whole, and each silent box costs two seconds.
-		if asked.Site == m.Site && !declined(err) {
-			p.Suspect = true
-		}
-	}
-	return p
-}
-
-// failures lists the boxes that had no room, and those that failed otherwise.
-func (u *upload) failures() (full, failed []roster.Member) {
-	for m, err := range u.outcomes {
-		if err == errFull {
-			full = append(full, m)
-		} else if err != nil {
-			failed = append(failed, m)
-		}
-	}
-	return full, failed
-}
-
-// refusal says NoRoom only if the boxes that didn't answer could not have changed that.
-func (u *upload) refusal(bytes int64) error {
-	full, failed := u.failures()
-	family := u.families.of(u.cfg.Ledger.Roster())
-	if !family.MayFit(0, nil) {
-		return object.Refuse(object.NotNow, "a version needs %d boxes in %d sites, and the network doesn't have them yet: join more boxes", custody.FloorBoxes, custody.FloorSites)
-	}
-	if !family.MayFit(bytes, full) || len(full) >= maxFullBoxes || len(failed) == 0 {
-		return object.Refuse(object.NoRoom, "no %d boxes in %d sites have room for %d bytes: %s", custody.FloorBoxes, custody.FloorSites, bytes, u.adviceOnRoom())
-	}
-	return object.Refuse(object.NotNow, "fewer than %d boxes in %d sites could take the bytes, so nothing was published (%s: %v)",
-		custody.FloorBoxes, custody.FloorSites, failed[0].Box, u.outcomes[failed[0]])
-}
-
-// adviceOnRoom says what to do about the boxes that were full.
-func (u *upload) adviceOnRoom() string {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if len(u.fullOfTrash) == 0 {
-		return "erase old versions, or add disks"
-	}
-	boxes := slices.Compact(slices.Sorted(slices.Values(u.fullOfTrash)))
-	return fmt.Sprintf("on %v the room is taken by files that are held since a rule erased them; on all of those boxes %s", boxes, store.TrashAdvice)
 }

@@ -56,7 +56,9 @@ type Publisher struct {
 	uploads atomic.Int32 // how many of those are sending
 	// windows has a *semaphore.Weighted for each box that has been sent anything.
 	windows sync.Map
-	aborts  chan struct{} // a token for each that is under way
+	// feats has the time.Time of each feat's last success.
+	feats  sync.Map
+	aborts chan struct{} // a token for each that is under way
 	// spareChunks is what every chunkWindow shares.
 	spareChunks chan struct{}
 }

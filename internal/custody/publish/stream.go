@@ -2,10 +2,11 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
@@ -16,16 +17,20 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-// assumedBytes is the room looked for when the client gave no length: the largest clip.
-const assumedBytes = 50_000_000
+const (
+	// assumedBytes is the room looked for when the client gave no length: the largest clip.
+	assumedBytes = 50_000_000
+	// A late seal is awaited for as long as a stand-in would take at standInBytesPerS, so that at worst the wait is doubled.
+	standInBytesPerS = 10 << 20
+)
 
 // A source yields the chunks of a body that has ended.
 type source func(ctx context.Context, index int) ([]byte, error)
 
-// stream sends head and the rest of the body to a copyset, and returns those of them who sealed it: at least one.
+// stream sends head and the rest of the body to a copyset, and returns the floor that has sealed it.
 func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, error) {
 	opening := &opening{upload: u, head: head}
-	holders, err := u.gather(ctx, nil, u.roomNeeded(), step{run: opening.sendTo, bytes: racedChunks * object.ChunkBytes, grace: writeGrace})
+	holders, err := u.gather(ctx, u.roomNeeded(), step{run: opening.sendTo, bytes: racedChunks * object.ChunkBytes, grace: writeGrace}).finish()
 	if err != nil {
 		return nil, err
 	}
@@ -37,18 +42,52 @@ func (u *upload) stream(ctx context.Context, head [][]byte) ([]roster.Member, er
 		if err := u.completeDraft(); err != nil {
 			return nil, err
 		}
-		holders = u.each(holders, func(to roster.Member) error { return u.send(ctx, to.Box, u.sealPiece(nil)) })
-	}
-	if len(holders) > 0 && !custody.Whole(holders) {
-		u.recallOutrun(ctx)
-	}
-	if len(holders) > 0 {
-		return holders, nil
+		if floor, err := u.sealOn(ctx, holders); err != errNoneSealed {
+			return floor, err
+		}
 	}
 	if full, _ := u.failures(); u.body.declared < 0 && len(full) >= custody.FloorBoxes {
 		return nil, object.Refuse(object.NoRoom, "the three emptiest boxes filled up after %d bytes: %s", u.body.read, u.adviceOnRoom())
 	}
 	return nil, object.Refuse(object.NotNow, "all three holders failed during the upload, so nothing was published: try again")
+}
+
+var errNoneSealed = errors.New("no holder has sealed the upload")
+
+// sealOn has holders seal what they were sent. One that fails or straggles gets a stand-in, which is filled from those that have sealed.
+func (u *upload) sealOn(ctx context.Context, holders []roster.Member) ([]roster.Member, error) {
+	var sealed sync.Map
+	seal := func(ctx context.Context, to roster.Member) error {
+		err := u.send(ctx, to.Box, u.sealPiece(nil))
+		if err == nil {
+			sealed.Store(to.Box, true)
+		}
+		return err
+	}
+	g := u.gather(ctx, u.draft.Size, u.fillFrom(u.readBackFrom(&sealed)))
+	copyTime := time.Duration(u.draft.Size) * time.Second / standInBytesPerS
+	seals := &race{Publisher: u.Publisher, step: step{run: seal, grace: syncGrace + copyTime, syncs: true}}
+	for _, m := range holders {
+		g.ask(m, seals)
+	}
+	hasRecalled := false
+	g.mayRecruit = func() bool {
+		isDue := len(g.have) > 0 && g.isShort()
+		if isDue && len(g.waiting) == 0 {
+			u.recallOutrun(ctx)
+		} else if isDue && !hasRecalled { // a late seal may yet come, and must not wait long to be seen
+			hasRecalled = true
+			briefly, cancel := context.WithTimeout(ctx, promptTime)
+			defer cancel()
+			u.recallOutrun(briefly)
+		}
+		return isDue
+	}
+	floor, err := g.finish()
+	if len(g.have) == 0 && ctx.Err() == nil {
+		return nil, errNoneSealed
+	}
+	return floor, err
 }
 
 // recallOutrun lets the boxes that were only too slow in the opening stand in for a holder that has failed since. There may be no others.
@@ -135,24 +174,19 @@ func (u *upload) copyTo(ctx context.Context, to roster.Member, from source) erro
 	return u.send(ctx, to.Box, u.sealPiece(nil))
 }
 
-// readBackFrom is a source that asks boxes which have sealed the upload, dropping any that fails.
-func (u *upload) readBackFrom(sealed []roster.Member) source {
-	var failed sync.Map
-	sealed = slices.Clone(sealed)
+// readBackFrom is a source that asks the boxes which have sealed the upload, dropping any that fails.
+func (u *upload) readBackFrom(sealed *sync.Map) source {
 	return func(ctx context.Context, index int) ([]byte, error) {
 		request, _ := cbor.Marshal(readBack{Upload: u.draft.Upload, Size: u.draft.Size, Root: u.draft.Root, Index: index}) // can't fail
-		for _, m := range sealed {
-			if _, skip := failed.Load(m.Box); skip {
-				continue
-			}
-			chunk, err := u.call(ctx, m.Box, peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
+		for box := range sealed.Range {
+			chunk, err := u.call(ctx, box.(roster.Box), peer.Message{Kind: peer.KindReadBack, Class: peer.Bulk, Body: request})
 			if err == nil && u.body.hashes.Verify(index, chunk) {
 				return chunk, nil
 			}
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
-			failed.Store(m.Box, true)
+			sealed.Delete(box)
 		}
 		return nil, fmt.Errorf("read back chunk %d of %s: every box that sealed it has failed", index, u.draft.Name)
 	}

@@ -117,23 +117,30 @@ func (u *upload) save(ctx context.Context) error {
 	defer u.load.leave()
 	u.uploads.Add(1)
 	defer u.uploads.Add(-1)
-	var holders []roster.Member
-	source := func(_ context.Context, index int) ([]byte, error) { return head[index], nil }
+	send := u.stream
 	if u.body.ended {
-		err = u.completeDraft()
-		u.undispatched = head
-	} else {
-		holders, err = u.stream(ctx, head)
-		source = u.readBackFrom(holders)
+		send = u.sendWhole
 	}
-	if err != nil {
-		return err
-	}
-	fill := func(ctx context.Context, to roster.Member) error { return u.fill(ctx, to, source) }
-	holders, err = u.gather(ctx, holders, u.draft.Size, step{run: fill, bytes: u.draft.Size, grace: syncGrace})
+	holders, err := send(ctx, head)
 	u.draft.Holders = custody.Boxes(holders)
 	u.onePiece = nil // the commit may have long to wait
 	return err
+}
+
+// sendWhole is stream for a body that is all in its head.
+func (u *upload) sendWhole(ctx context.Context, head [][]byte) ([]roster.Member, error) {
+	if err := u.completeDraft(); err != nil {
+		return nil, err
+	}
+	u.undispatched = head
+	fill := u.fillFrom(func(_ context.Context, index int) ([]byte, error) { return head[index], nil })
+	return u.gather(ctx, u.draft.Size, fill).finish()
+}
+
+// fillFrom is the step that gives a box all of the body, and seals it.
+func (u *upload) fillFrom(from source) step {
+	run := func(ctx context.Context, to roster.Member) error { return u.fill(ctx, to, from) }
+	return step{run: run, bytes: u.draft.Size, grace: syncGrace, syncs: true}
 }
 
 // completeDraft completes the draft once the body has ended, takes the ticket, and signs the two.
@@ -242,13 +249,13 @@ func (p *Publisher) windowTo(box roster.Box) *semaphore.Weighted {
 // withdraw tells the boxes that were asked to free the bytes, and reports whether all that may have any have answered.
 func (u *upload) withdraw(ctx context.Context) (allHeard bool) {
 	order := unstage{Never: true}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
-	defer cancel()
 	allHeard = true
 	var calls errgroup.Group
 	for m, failure := range u.outcomes {
 		if failure == nil {
 			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), peer.Allow(u.cfg.Net, m, withdrawTimeout))
+				defer cancel()
 				_, err := u.cfg.Net.Call(ctx, m.Box, u.unstageMessage(order))
 				return err
 			})
