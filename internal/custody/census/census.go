@@ -35,11 +35,13 @@ const (
 	// hashTime is how long a holder spends reading copies again for one question, oldest first. hashRoundTimeout leaves it time to finish the last.
 	hashTime         = 5 * time.Second
 	hashRoundTimeout = 12 * time.Second
+	// fileBytes could be read in the time that it takes to find a file.
+	fileBytes = 64 << 10
 	// A thorough census has rounds until all is read. Each leaves time to finish the largest copy at about 1 MB/s, and all together to read terabytes.
 	thoroughRoundTimeout = hashTime + 5*time.Minute
 	thoroughTimeout      = 12 * time.Hour
 	// Of the copies that it then has no time for, it vouches only for those that it hashed on receiving them, at most recentlyHashed ago.
-	// So an erasure of any size can be made, by uploading the rest.
+	// It is asked again about the rest.
 	recentlyHashed = 24 * time.Hour
 	// hashThem is no version. At the head of a question it asks for that reading.
 	// A second one asks the holder to vouch for nothing that it has not read.
@@ -78,12 +80,12 @@ func New(cfg Config) *Census {
 
 // BelowFloor returns those of the versions for which three boxes in two sites did not vouch, having read their copies again.
 func (c *Census) BelowFloor(ctx context.Context, versions []object.Version) map[object.Version]bool {
-	var largest int64
+	var bytes int64
 	for _, v := range versions {
 		rec, _ := c.cfg.Ledger.Lookup(v)
-		largest = max(largest, rec.Size)
+		bytes += rec.Size + fileBytes
 	}
-	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout + custody.ReadTime(largest)})
+	return c.short(ctx, versions, &count{enough: custody.Whole, head: []object.Version{hashThem}, timeout: hashRoundTimeout + custody.ReadTime(bytes)})
 }
 
 // BelowFloorOfMany is BelowFloor for a part of a release that holders could not read again in hashTime. So they
@@ -133,13 +135,13 @@ type count struct {
 	completedBy map[object.Version]roster.Box
 }
 
-// unvouched lists those of the versions for which no box has vouched yet.
-func (n *count) unvouched(versions []object.Version) []object.Version {
+// unvouched lists those of the versions that are still short, and for which a holder has not vouched.
+func (n *count) unvouched(holder roster.Member, versions []object.Version) []object.Version {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(versions), func(v object.Version) bool {
 		holders, wanted := n.short[v]
-		return !wanted || len(holders) > 0
+		return !wanted || slices.ContainsFunc(holders, func(m roster.Member) bool { return m.Box == holder.Box })
 	})
 }
 
@@ -190,8 +192,9 @@ func (c *Census) questions(versions []object.Version) map[roster.Box][]object.Ve
 
 // ask puts the questions. It stops waiting for a slow box once the others' answers are enough.
 func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]object.Version) {
-	ctx, cancel := context.WithTimeout(ctx, n.timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	began := time.Now()
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)
 	members := c.cfg.Ledger.Roster()
@@ -202,6 +205,8 @@ func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]o
 		}
 		for page := range slices.Chunk(versions, versionsPerQuestion-len(n.head)) {
 			calls.Go(func() error {
+				ctx, stop := context.WithDeadline(ctx, began.Add(peer.Allow(c.cfg.Net, holder, n.timeout)))
+				defer stop()
 				if c.askHolder(ctx, n, holder, page) {
 					cancel()
 				}
@@ -212,24 +217,26 @@ func (c *Census) ask(ctx context.Context, n *count, questions map[roster.Box][]o
 	_ = calls.Wait() // none fails
 }
 
-// askHolder reports whether a holder's answers have completed the census. A thorough one asks again about what there
-// was no time for, as long as each answer vouches for something.
+// askHolder reports whether a holder's answers have completed the census. It asks again about what there was no time
+// to read, as long as each answer vouches for something. To take that for missing would have sound files uploaded again.
 func (c *Census) askHolder(ctx context.Context, n *count, holder roster.Member, versions []object.Version) (complete bool) {
 	for len(versions) > 0 {
+		asked := time.Now()
 		held := c.heldBy(ctx, holder.Box, slices.Concat(n.head, versions))
 		held = slices.DeleteFunc(held, func(v object.Version) bool { return v == hashThem }) // or a liar could be asked for ever
 		complete = n.note(holder, held)
-		if !isThorough(n.head) || len(held) == 0 {
+		hadTimeForAll := len(n.head) == 0 || time.Since(asked) < hashTime*9/10 // its clock may run a little faster
+		if hadTimeForAll || len(held) == 0 {
 			break
 		}
-		versions = n.unvouched(versions)
+		versions = n.unvouched(holder, versions)
 	}
 	return complete
 }
 
 // heldBy returns those of the versions for which a box vouches. Silence vouches for none, and nor does an answer that wasn't asked for.
 func (c *Census) heldBy(ctx context.Context, box roster.Box, versions []object.Version) (held []object.Version) {
-	ctx, cancel := context.WithTimeout(ctx, thoroughRoundTimeout) // any other census ends sooner
+	ctx, cancel := context.WithTimeout(ctx, thoroughRoundTimeout)
 	defer cancel()
 	ctx, stop := peer.WhileAlive(ctx, c.cfg.Net, box)
 	defer stop()

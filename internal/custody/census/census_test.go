@@ -60,13 +60,24 @@ func TestACopyThatHasDecayedUnseenIsNotCountedForARelease(t *testing.T) {
 	})
 }
 
-func TestAHolderThatRunsOutOfTimeVouchesOnlyForWhatItWasJustSent(t *testing.T) {
-	for age, wantShort := range map[time.Duration]int{time.Minute: 0, 48 * time.Hour: 2} {
-		synctest.Test(t, func(t *testing.T) {
-			_, c, versions := start(t, 4, &shelf{age: age, delay: 2 * time.Second})
-			if short := c.BelowFloor(t.Context(), versions); len(short) != wantShort {
-				t.Errorf("of copies %v old, %v are below their floor, want %d", age, short, wantShort)
-			}
-		})
-	}
+func TestAHolderThatRunsOutOfTimeIsAskedAgainAboutOldCopiesAndTakesNoneOnTrust(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &shelf{age: 48 * time.Hour, delay: 2 * time.Second}
+		n, c, versions := start(t, 4, s)
+		for _, name := range n.Names() { // so that no repair mends it meanwhile
+			n.Box(name).Disk.Rot(custodytest.Path(s.records[3]), 7)
+		}
+		if short := c.BelowFloor(t.Context(), versions); len(short) != 1 || !short[versions[3]] {
+			t.Errorf("below their floor are %v, want only %d", short, versions[3])
+		}
+	})
+}
+
+func TestAHolderThatRunsOutOfTimeVouchesForWhatItWasJustSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, c, versions := start(t, 4, &shelf{age: time.Minute, delay: 2 * time.Second})
+		if short := c.BelowFloor(t.Context(), versions); len(short) != 0 {
+			t.Errorf("%v are below their floor", short)
+		}
+	})
 }
