@@ -7,7 +7,8 @@
 **Cause.** A third box had a fixed 3 s to say that it had synced the entry. Voters' statuses had 1 s, and a census 5.
 
 **Fix.** `peer.Allow` adds four of the round trips that a box's answers have lately taken. A suspect gets no more than before.
+The onset still costs the leader its office, and split votes then failed 2% of the publishes in one run and 40% in another. So a voter gives way to a rival whose seat comes first.
 
-**Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`.
+**Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`, and `TestVotersWhoseAnswersTakeThreeSecondsElectALeaderWithNoSplitVote` in `internal/ledger/voting`.
 
 **Cost.** A write whose only third box is slow is refused later, within its 20 s. A lease is still 7 s, so there are round trips that no publish survives.

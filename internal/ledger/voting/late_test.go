@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -101,5 +102,25 @@ func TestOnePauseHardlySlowsTheElectionClock(t *testing.T) {
 	}
 	if counted < 2*electionTicks {
 		t.Errorf("only %d ticks counted", counted)
+	}
+}
+
+func TestVotersWhoseAnswersTakeThreeSecondsElectALeaderWithNoSplitVote(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	for range 10 {
+		synctest.Test(t, func(t *testing.T) {
+			voters := openVoters(t, 5)
+			for _, v := range voters {
+				v.Lateness = func() time.Duration { return roundTrip }
+			}
+			first := commitAtAny(t, runVoters(t, voters), time.Minute)
+			term := first.node.Load().leadTerm.Load()
+			first.world.SetRTT(func(_, _ roster.Site) time.Duration { return roundTrip })
+			first.world.Isolate(first.Net.Self().Box)
+			time.Sleep(25 * time.Second)
+			if !slices.ContainsFunc(voters, func(v *hangingVoter) bool { return v.LeadsIn(term + 1) }) {
+				t.Error("the first election chose nobody")
+			}
+		})
 	}
 }

@@ -304,6 +304,9 @@ func (n *node) step(in inboundMessage) {
 	if in.message.Type == raftpb.MsgPreVote && n.awaitsOwnDisk() {
 		return // the answer would leave with the vote that is being saved, and depose whoever that elects
 	}
+	if n.givesWay(in.message) {
+		return
+	}
 	if in.message.Type == raftpb.MsgPreVote {
 		n.refreshLinks()
 		n.noticeVacancy() // or Raft would ignore it, for having heard from the leader so lately
@@ -329,7 +332,7 @@ func (n *node) send(m raftpb.Message) {
 		n.raft.ReportSnapshot(m.To, raft.SnapshotFailure) // so it is offered again after each heartbeat, until taken
 	}
 	if m.Type == raftpb.MsgPreVoteResp && !m.Reject {
-		n.vacancy.yielded = time.Now()
+		n.noteYield(m.To)
 	}
 	if m.Type == raftpb.MsgHeartbeatResp {
 		m.Commit = n.promptPosition()

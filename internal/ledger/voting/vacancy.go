@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Raft learns that a leader is gone from its silence, and draws lots for who stands, so votes can split. But a process that
@@ -22,6 +23,9 @@ type vacancy struct {
 	ticks int
 	// yielded is when it last told a rival that it would vote for it.
 	yielded time.Time
+	// In givenWayTerm it gave way to a rival, until givenWayUntil.
+	givenWayTerm  uint64
+	givenWayUntil time.Time
 	// since is when it lost its leader. It is zero while it has one.
 	since time.Time
 }
@@ -67,6 +71,21 @@ func (n *node) standInTurn() {
 		_ = n.raft.Campaign()
 	}
 	n.vacancy.ticks++
+}
+
+// noteYield follows this seat's word to a rival that it would vote for it. If answers take seconds, every seat asks
+// before it hears that another has, and the vote splits. So it gives way to a rival whose seat comes first, once in a term.
+func (n *node) noteYield(rival uint64) {
+	n.vacancy.yielded = time.Now()
+	if term := n.raft.BasicStatus().Term; rival < n.disk.id && term != n.vacancy.givenWayTerm {
+		n.vacancy.givenWayTerm = term
+		n.vacancy.givenWayUntil = time.Now().Add(2 * max(n.voter.Lateness(), n.links.latest[n.boxOf(rival)].Service))
+	}
+}
+
+// givesWay reports whether to disregard a message that would have this seat stand.
+func (n *node) givesWay(m raftpb.Message) bool {
+	return m.Type == raftpb.MsgPreVoteResp && !m.Reject && time.Now().Before(n.vacancy.givenWayUntil)
 }
 
 // seatsAhead counts the living voters whose turn comes before this one's.
