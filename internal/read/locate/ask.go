@@ -27,7 +27,7 @@ const (
 	// lossAllowance is added for a box in another site that has yet to ignore a question. With the usual second it outlasts two lost
 	// packets of a dial, or three of a connection, or the replacing of a hidden box's NAT relays. None of those is a cut.
 	lossAllowance = 1500 * time.Millisecond
-	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then is busy, and not out of reach.
+	// longestQuestion is as long as any read waits. A box whose answer is still in a queue by then, on the link or for its processor, is busy, and not out of reach.
 	longestQuestion = 3 * version.VisibleIn
 	// leastJam is a backlog for which a read is given more time than a search then takes.
 	leastJam = 3 * time.Second
@@ -128,7 +128,7 @@ func (l *Locator) askDirectly(ctx context.Context, box roster.Box, q question) (
 	}
 	var isStillQueued atomic.Bool
 	calling, cancel := l.withPatience(ctx, box, func(patience, waited time.Duration) time.Duration {
-		if waited >= patience && l.isFar(box) && l.Queued(box, asked) {
+		if waited >= patience && (l.Net.Link(box).Stalling || l.isFar(box) && l.Queued(box, asked)) {
 			isStillQueued.Store(waited >= longestQuestion)
 			return min(waited+liveness.Turn, longestQuestion)
 		}

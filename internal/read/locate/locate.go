@@ -125,10 +125,10 @@ func (l *Locator) LatelyInReach(rec object.Record) bool {
 	return heard >= 2
 }
 
-// HoldersInTouch counts the other boxes that a record names as its holders, and that are no suspects.
+// HoldersInTouch counts the other boxes that a record names as its holders, and that are no suspects, or only short of CPU.
 func (l *Locator) HoldersInTouch(rec object.Record) (count int) {
 	for _, box := range rec.Holders {
-		if box != l.self.Box && l.InGoodStanding(box) {
+		if link := l.Net.Link(box); box != l.self.Box && (!link.Suspect || link.Stalling) {
 			count++
 		}
 	}

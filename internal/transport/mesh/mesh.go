@@ -113,6 +113,8 @@ type Mesh struct {
 	// This box stands aside while it has withdrawn, by StandAside, is outvoted by site-mates that find it slow, or is overstrained by its own account.
 	withdrawn, outvoted, overstrained bool
 	strain                            liveness.Strain
+	// stalling is whether it runs only in snatches.
+	stalling bool
 	// accused is whether any site-mate finds it slow.
 	accused bool
 	// usualControl is the delay of the median site-mate, as a trial would count it.

@@ -55,6 +55,7 @@ func (m *Mesh) Link(box roster.Box) peer.Link {
 		link.Service = l.alive.Service()
 		link.Slow = l.slow()
 		link.Aside = link.Warm && l.current.theirs.aside
+		link.Stalling = link.Warm && l.current.theirs.stalling
 		link.Late = link.Warm && l.current.isTheirsLate()
 		if link.Warm && l.current.spliced {
 			direct, _ := m.RTT(l.current.peer.Site)

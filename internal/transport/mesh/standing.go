@@ -18,6 +18,8 @@ const (
 	invitationLife = 10 * time.Second
 	// A late box stands aside if one in idleOneIn of its site's boxes have time to spare. Fewer would be swamped in their turn.
 	idleOneIn = 4
+	// A box is stalling from a lag of stallingLag, two of which would outlast a reader's question, until it runs freely again.
+	stallingLag = 500 * time.Millisecond
 )
 
 // A standing is what a box has said on one connection, and ends with that connection.
@@ -29,11 +31,13 @@ type standing struct {
 	ailing bool
 	// busy and late are the sender's liveness.Strain. Only site-mates are told.
 	busy, late bool
+	// stalling is peer.Link's Stalling.
+	stalling bool
 }
 
 func (s standing) tag() (tag [16]byte) {
 	binary.BigEndian.PutUint64(tag[:], s.serial)
-	for i, isSet := range [...]bool{s.aside, s.accuses, s.ailing, s.busy, s.late} {
+	for i, isSet := range [...]bool{s.aside, s.accuses, s.ailing, s.busy, s.late, s.stalling} {
 		if isSet {
 			tag[8+i] = 1
 		}
@@ -43,12 +47,13 @@ func (s standing) tag() (tag [16]byte) {
 
 func parseStanding(tag [16]byte) standing {
 	return standing{
-		serial:  binary.BigEndian.Uint64(tag[:]),
-		aside:   tag[8] != 0,
-		accuses: tag[9] != 0,
-		ailing:  tag[10] != 0,
-		busy:    tag[11] != 0,
-		late:    tag[12] != 0,
+		serial:   binary.BigEndian.Uint64(tag[:]),
+		aside:    tag[8] != 0,
+		accuses:  tag[9] != 0,
+		ailing:   tag[10] != 0,
+		busy:     tag[11] != 0,
+		late:     tag[12] != 0,
+		stalling: tag[13] != 0,
 	}
 }
 
@@ -109,15 +114,15 @@ func (m *Mesh) weighStrainLocked() {
 		m.cfg.Log.Info("no longer standing aside for want of CPU")
 	}
 	m.setStandingLocked(&m.overstrained, overstrained)
+	m.setStandingLocked(&m.stalling, lag >= stallingLag || m.stalling && m.cfg.Liveness.Starved())
 }
 
-// setStandingLocked sets one of the reasons for standing aside.
-func (m *Mesh) setStandingLocked(reason *bool, holds bool) {
-	was := m.isAsideLocked()
-	*reason = holds
-	if m.isAsideLocked() == was {
+// setStandingLocked changes one of the things that bear on what every peer is told.
+func (m *Mesh) setStandingLocked(state *bool, holds bool) {
+	if *state == holds {
 		return
 	}
+	*state = holds
 	for _, l := range m.links {
 		if l.current != nil {
 			m.tellStandingLocked(l.current)
@@ -127,7 +132,7 @@ func (m *Mesh) setStandingLocked(reason *bool, holds bool) {
 
 // tellStandingLocked brings the other end of a connection up to date.
 func (m *Mesh) tellStandingLocked(c *connection) {
-	now := standing{serial: c.ours.serial, aside: m.isAsideLocked()}
+	now := standing{serial: c.ours.serial, aside: m.isAsideLocked(), stalling: m.stalling}
 	if !c.isFar() {
 		now.accuses = c.link.alive.Trial.Outlier()
 		now.ailing = m.accused || m.cfg.Liveness.Disk.Ailing()

@@ -44,3 +44,21 @@ func TestASitesOneWellBoxGoesRoundTheOthersAndIsGivenNoneOfTheirRoles(t *testing
 		}
 	})
 }
+
+func TestABoxThatRunsOnlyInSnatchesTellsOtherSitesUntilItsConnectionIsLost(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		v := newVenue(w, 2)
+		far := v.others[0]
+		starved := v.mates[0]
+		starved.makeLate(t)
+		if !far.Link(starved.member.Box).Stalling || far.Link(v.mates[1].member.Box).Stalling {
+			t.Errorf("it is seen as %+v", far.Link(starved.member.Box))
+		}
+		starved.cut.Store(true)
+		far.Probe(starved.member.Box)
+		time.Sleep(10 * time.Second)
+		if link := far.Link(starved.member.Box); link.Stalling {
+			t.Errorf("behind a cut it is seen as %+v", link)
+		}
+	})
+}

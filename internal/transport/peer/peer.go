@@ -118,6 +118,8 @@ type Link struct {
 	// Late is whether the box has lately said that it is short of CPU, and this one is not. That can
 	// change in seconds, so it may decide who gets one piece of work, and never who has a role.
 	Late bool
+	// Stalling is whether the box has said, on a connection that is still open, that it runs only in snatches. Its silence then shows no cut.
+	Stalling bool
 }
 
 // Unfit reports whether to pass the box over for a role, if there is another to take it.

@@ -34,6 +34,7 @@ type Box struct {
 	resumed  chan struct{} // nil unless paused
 	slow     bool
 	late     bool
+	stalling bool
 	// slowUntil has the boxes that have straggled.
 	slowUntil map[roster.Box]time.Time
 }
@@ -209,7 +210,7 @@ func (b *Box) Link(to roster.Box) peer.Link {
 	running := w.boxes[to] != nil && w.boxes[to].life.Err() == nil
 	slow := running && w.boxes[to].slow
 	return peer.Link{Warm: running && !w.cold, Suspect: !running || alive.Suspect(), Ignored: b.ignored[to], Heard: alive.Heard(), Slow: slow || b.findsSlowLocked(to), Aside: slow,
-		Late: running && w.boxes[to].late}
+		Late: running && w.boxes[to].late, Stalling: running && w.boxes[to].stalling}
 }
 
 // answersLocked reports whether a probe of another box would be answered now.

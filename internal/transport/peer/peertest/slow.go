@@ -23,6 +23,13 @@ func (w *World) SetLate(box roster.Box) {
 	w.boxes[box].late = true
 }
 
+// SetStalling is SetLate for Stalling.
+func (w *World) SetStalling(box roster.Box) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.boxes[box].stalling = true
+}
+
 // Straggled implements peer.Network. A World holds no trials, so a box of another site that answers is Slow for slowFor.
 func (b *Box) Straggled(to roster.Box, _ int) {
 	w := b.world
