@@ -149,7 +149,7 @@ func (s *step) release(c Command) Result {
 		return Result{Refused: refused}
 	}
 
-	settings := s.buckets.byName[c.Key]
+	settings := s.buckets.byName.get(c.Key)
 	old := *cmp.Or(settings.Rules, new(object.SiteRules))
 	now := was.withRelease(&c, s.Mark.Position, s.Time.ElapsedMs, settings.ExpireAfterMs != 0)
 	now.LeftOut = c.Keys
@@ -178,7 +178,7 @@ func (s *step) claimStaging(c *Command) object.Reason {
 		return object.NotFound
 	}
 	spoilt, _ := get[object.Version](&s.View, manifests, spoiltPrefix+c.Key)
-	if max(st.Touched, spoilt, s.buckets.byName[c.Key].Release) > c.Checked.Position {
+	if max(st.Touched, spoilt, s.buckets.byName.get(c.Key).Release) > c.Checked.Position {
 		return object.ConditionFailed
 	}
 	s.closeStaging(c.stagingKey())
@@ -192,7 +192,7 @@ func (s *step) stageListed(c *Command, k stagingKey) object.Reason {
 		return object.ConditionFailed
 	}
 	for key := range files {
-		if s.buckets.byName[c.Key].Powers.IsWritable(key) {
+		if s.buckets.byName.get(c.Key).Powers.IsWritable(key) {
 			return object.Conflict
 		}
 	}
@@ -215,7 +215,7 @@ func (s *step) stageListed(c *Command, k stagingKey) object.Reason {
 // noteSettled makes the release that a switch replaced the earlier one, unless the two are alike.
 func (s *step) noteSettled(sw *Switch) {
 	h, _ := get[history](&s.View, releases, sw.Bucket)
-	rules := cmp.Or(s.buckets.byName[sw.Bucket].Rules, new(object.SiteRules))
+	rules := cmp.Or(s.buckets.byName.get(sw.Bucket).Rules, new(object.SiteRules))
 	hasOtherFiles := len(firstRows(&s.View, stagings, undoKey(sw.Bucket, sw.Position).members(), "", 1)) > 0
 	if !sw.IsFirst && (hasOtherFiles || rules.RuleFiles != h.Replaced.RuleFiles) {
 		s.clearMembers(undoKey(sw.Bucket, h.Undoes), unreferenced, "", sweepSteps)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"testing"
 
@@ -105,4 +106,29 @@ func TestABucketTakesHTTP3OnlyFromFormat6(t *testing.T) {
 			t.Errorf("in format %d it is %v", format, got)
 		}
 	}
+}
+
+func TestAChangeOfOneBucketTakesNoMoreMemoryAmongThousandsAndLeavesTheIndexAsAStartWouldMakeIt(t *testing.T) {
+	c := open(t)
+	changes := 0
+	change := func() {
+		changes++
+		hosts := []string{fmt.Sprintf("site%d.example", changes)}
+		c.do(Command{Op: OpConfigure, Key: fmt.Sprint("site", changes%1500), Bucket: object.BucketChange{Hosts: &hosts}})
+	}
+	first := testing.AllocsPerRun(100, change)
+	for changes < 1400 {
+		change()
+	}
+	if last := testing.AllocsPerRun(50, change); last > 3*first {
+		t.Errorf("a change made %v allocations at first, and %v in the end", first, last)
+	}
+	for changes < 1600 {
+		change()
+	}
+	index := c.mirror().buckets
+	fresh := copyOf(t, c).mirror().buckets
+	same(t, "the settings", maps.Collect(index.byName.all), maps.Collect(fresh.byName.all))
+	same(t, "the hosts", maps.Collect(index.byHost.all), maps.Collect(fresh.byHost.all))
+	same(t, "the freed hosts", index.freed, fresh.freed)
 }

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -27,7 +26,7 @@ func filledKey(bucket, folder string) string {
 // noteChanged follows a name's new record.
 func (s *step) noteChanged(r *object.Record) {
 	bucket := r.Name.Bucket()
-	settings := s.buckets.byName[bucket]
+	settings := s.buckets.byName.get(bucket)
 	if s.Format < Format5 || !settings.HasPrivate() {
 		return
 	}
@@ -57,8 +56,8 @@ func (s *step) noteClosed(bucket string, was, now object.Bucket) {
 
 // beginChanges gives buckets their rows as format 5 begins.
 func (s *step) beginChanges() {
-	for _, bucket := range slices.Sorted(maps.Keys(s.buckets.byName)) {
-		s.noteClosed(bucket, object.Bucket{}, s.buckets.byName[bucket])
+	for _, bucket := range s.buckets.byName.sortedKeys() {
+		s.noteClosed(bucket, object.Bucket{}, s.buckets.byName.get(bucket))
 	}
 }
 
@@ -80,5 +79,5 @@ func (c *Catalog) PrivateChanges(bucket string) (closed, changed object.Version)
 func (s *step) isUnfilled(bucket string, read object.Read) bool {
 	filled, _ := get[object.Version](&s.View, horizons, filledKey(bucket, read.Subject.Key))
 	closed, _ := get[object.Version](&s.View, horizons, closedKey(bucket))
-	return s.buckets.byName[bucket].Powers.IsWritable(read.Subject.Key) && uint64(max(filled, closed)) <= read.State
+	return s.buckets.byName.get(bucket).Powers.IsWritable(read.Subject.Key) && uint64(max(filled, closed)) <= read.State
 }

@@ -252,7 +252,7 @@ func (s *step) dateReleases() {
 	if s.Format >= Format4 {
 		return
 	}
-	for bucket, b := range s.buckets.byName {
+	for bucket, b := range s.buckets.byName.all {
 		if b.ExpireAfterMs != 0 {
 			s.dateRelease(bucket)
 		}

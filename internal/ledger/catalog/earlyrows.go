@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -11,7 +8,7 @@ import (
 func (s *step) mendEarlyRows(next Format) {
 	if s.Upgraded && s.Format < Format5 && next >= Format5 {
 		s.recountUsage()
-		for _, bucket := range slices.Sorted(maps.Keys(s.buckets.byName)) {
+		for _, bucket := range s.buckets.byName.sortedKeys() {
 			s.dateByLinks(bucket)
 		}
 	}
@@ -24,7 +21,7 @@ func (s *step) dateByLinks(bucket string) {
 		return
 	}
 	for _, file := range filesOf(&s.View, bucket, h.Files) {
-		if link, exists := at(&s.View, file.Name, s.buckets.byName[bucket].Release); exists {
+		if link, exists := at(&s.View, file.Name, s.buckets.byName.get(bucket).Release); exists {
 			h.CarriedMs = &link.ElapsedMs
 			s.Put(releases, bucket, encodeRow(h))
 			return

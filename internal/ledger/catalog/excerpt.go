@@ -60,7 +60,7 @@ func (c *Catalog) Terms(topic object.Topic) (terms object.Terms) {
 
 func termsOf(v *tables.View, topic object.Topic) (terms object.Terms) {
 	m := mirrorOf(v)
-	terms.Owner = m.buckets.byHost[topic.Host]
+	terms.Owner = m.buckets.byHost.get(topic.Host)
 	if terms.Owner == "" {
 		terms.HostFreed = m.hostFreed(topic.Host)
 	}

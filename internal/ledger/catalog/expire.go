@@ -70,7 +70,7 @@ type deployedFiles struct {
 // unless that was made writable afterwards.
 func (s *step) isServices(link *object.Record) bool {
 	name := link.Name.Bucket()
-	bucket := s.buckets.byName[name]
+	bucket := s.buckets.byName.get(name)
 	covers := func(prefix string) bool { return strings.HasPrefix(link.Name.Key(), prefix) }
 	if s.Format < Format5 || !bucket.Powers.IsWritable(link.Name.Key()) && !slices.ContainsFunc(bucket.OnceWritable, covers) {
 		return false

@@ -94,7 +94,7 @@ func (v fenceView) lastOfBasis(b object.Basis, fence object.Version) (last objec
 		last = max(last, v.lastOrder(&Command{Key: b.Setting}))
 	}
 	if b.Bucket != "" {
-		last = max(last, v.buckets.byName[b.Bucket].Release, v.publishAfter(fence, func(r *object.Record) bool { return r.Name.Bucket() == b.Bucket }))
+		last = max(last, v.buckets.byName.get(b.Bucket).Release, v.publishAfter(fence, func(r *object.Record) bool { return r.Name.Bucket() == b.Bucket }))
 	}
 	return last
 }
@@ -132,7 +132,7 @@ func (v fenceView) lastWrittenGiven(name object.Name, newest *object.Record) obj
 
 // carriedBy is the later release that has left a file's link standing, whether it kept the file or dropped it, or else zero.
 func (v fenceView) carriedBy(newest *object.Record) object.Version {
-	bucket := v.buckets.byName[newest.Name.Bucket()]
+	bucket := v.buckets.byName.get(newest.Name.Bucket())
 	if newest.Stored == 0 || bucket.Release <= newest.Version || bucket.Powers.IsWritable(newest.Name.Key()) {
 		return 0
 	}
@@ -160,7 +160,7 @@ func (v fenceView) lastOfFiles(bucket string, files Files) (last object.Version)
 }
 
 func (v fenceView) lastOfRelease(c *Command) object.Version {
-	return max(v.buckets.byName[c.Key].Release, v.lastOfFiles(c.Key, c.Files))
+	return max(v.buckets.byName.get(c.Key).Release, v.lastOfFiles(c.Key, c.Files))
 }
 
 // lastOfStaged is lastOfRelease for an OpRelease. It looks at what was written after the fence, since the files may be a million.
@@ -169,7 +169,7 @@ func (v fenceView) lastOfStaged(c *Command) object.Version {
 	isOfAFile := func(r *object.Record) bool {
 		return !r.Staged && r.Name.Bucket() == c.Key && fileIn(v.View, layers, r.Name.Key()) != 0
 	}
-	return max(v.buckets.byName[c.Key].Release, v.publishAfter(c.Fence.Position, isOfAFile))
+	return max(v.buckets.byName.get(c.Key).Release, v.publishAfter(c.Fence.Position, isOfAFile))
 }
 
 func (v fenceView) lastOfTransaction(c *Command) object.Version {

@@ -14,7 +14,7 @@ const leftoverPrefix = "l"
 
 // reviewLeftovers has the sweep look at the answers to queries under a prefix of a bucket's names.
 func (s *step) reviewLeftovers(bucket, prefix string) {
-	if s.Format < Format5 || s.buckets.byName[bucket].Origin != "" {
+	if s.Format < Format5 || s.buckets.byName.get(bucket).Origin != "" {
 		return
 	}
 	u, _ := s.usageOf(bucket)
@@ -89,7 +89,7 @@ func (w *sweep) eraseIfLeftOver(name object.Name) bool {
 	w.stepsLeft--
 	answer, exists := before(&w.View, name, anyVersion)
 	own, _ := before(&w.View, name.WithoutQuery(), anyVersion)
-	isServed := answer.Updates(&own) && w.buckets.byName[w.bucket].QueriesSince != 0 // none is, if the origin went in format 4
+	isServed := answer.Updates(&own) && w.buckets.byName.get(w.bucket).QueriesSince != 0 // none is, if the origin went in format 4
 	if !exists || isServed {
 		return true
 	}

@@ -124,7 +124,7 @@ func isInRelease(v *tables.View, name object.Name, stored object.Version) bool {
 
 // noteOverwritten comes with a name's new record, unless that is a release's link.
 func (s *step) noteOverwritten(name object.Name) {
-	if s.Format >= Format6 && s.buckets.byName[name.Bucket()].Release != 0 && s.Get(manifests, filePrefix+string(name)) != nil {
+	if s.Format >= Format6 && s.buckets.byName.get(name.Bucket()).Release != 0 && s.Get(manifests, filePrefix+string(name)) != nil {
 		s.Put(manifests, overwrittenPrefix+string(name), []byte(present))
 	}
 }
@@ -145,7 +145,7 @@ func (s *step) spoil(bucket string) {
 
 // beginManifests turns each bucket's lists of files into rows, as Format6 begins.
 func (s *step) beginManifests() {
-	for _, bucket := range slices.Sorted(maps.Keys(s.buckets.byName)) {
+	for _, bucket := range s.buckets.byName.sortedKeys() {
 		was, isDeployed := get[history](&s.View, releases, bucket)
 		if !isDeployed {
 			continue
@@ -161,7 +161,7 @@ func (s *step) beginManifests() {
 		}
 		now := history{Orders: was.Orders, CarriedMs: was.CarriedMs, RulesBefore: was.earlier().Rules}
 		if len(was.earlier().Files) > 0 {
-			now.Undoes = s.buckets.byName[bucket].Release
+			now.Undoes = s.buckets.byName.get(bucket).Release
 			undo := differences(files, byKey(&s.View, bucket, was.earlier().Files))
 			for _, key := range slices.Sorted(maps.Keys(undo)) {
 				s.Put(stagings, undoKey(bucket, now.Undoes).members()+key, encodeRow(undo[key]))

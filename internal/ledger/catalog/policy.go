@@ -46,7 +46,7 @@ func (p policy) hasRule() bool { return p.KeepVersions > 0 || p.KeepMs > 0 }
 
 // policyOf reads a bucket's policy. A rule that can't be read keeps everything.
 func (s *step) policyOf(bucket string) policy {
-	b := s.buckets.byName[bucket]
+	b := s.buckets.byName.get(bucket)
 	p := policy{ExpiryMs: b.ExpireAfterMs, HasOrigin: b.Origin != ""}
 	var rule Retention
 	if value := s.Get(settings, RetentionPrefix+bucket); value != nil && json.Unmarshal(value, &rule) == nil {

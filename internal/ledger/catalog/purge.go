@@ -12,7 +12,7 @@ import (
 
 // noteWithheld records whether a new record, which follows previous, is a publisher's deletion of an origin's object.
 func (s *step) noteWithheld(r, previous object.Record) {
-	if !r.Deleted || r.Origin != nil || s.buckets.byName[r.Name.Bucket()].Origin == "" {
+	if !r.Deleted || r.Origin != nil || s.buckets.byName.get(r.Name.Bucket()).Origin == "" {
 		return
 	}
 	neverFetched := previous.Version == 0
@@ -24,7 +24,7 @@ func (s *step) noteWithheld(r, previous object.Record) {
 // uncoverTakedown follows the deletion that takes the place of a name's newest version. If that
 // version had covered a takedown, the deletion is one too, so that a purge still ends it.
 func (s *step) uncoverTakedown(erased *object.Record) {
-	if s.Format < Format6 || s.buckets.byName[erased.Name.Bucket()].Origin == "" {
+	if s.Format < Format6 || s.buckets.byName.get(erased.Name.Bucket()).Origin == "" {
 		return
 	}
 	deletion, _ := at(&s.View, erased.Name, s.Mark.Position)
@@ -63,7 +63,7 @@ func withheldUnder(v *tables.View, prefix string) (keys []string) {
 
 // purge carries out an OpPurge. It changes no pulled record, however many there are: readers compare theirs with the bucket's Purges.
 func (s *step) purge(bucket, prefix string) object.Reason {
-	b := s.buckets.byName[bucket]
+	b := s.buckets.byName.get(bucket)
 	if b.Origin == "" {
 		return object.NotFound
 	}

@@ -146,7 +146,7 @@ func (s *step) setRow(t tables.Table, key string, value []byte, exists bool) {
 
 // quotaOf is the most that a bucket may use, as of a command.
 func (s *step) quotaOf(bucket string, c Command) int64 {
-	return cmp.Or(s.buckets.byName[bucket].Quota(c.DefaultQuota), math.MaxInt64)
+	return cmp.Or(s.buckets.byName.get(bucket).Quota(c.DefaultQuota), math.MaxInt64)
 }
 
 // admit refuses the command's record if it would be past its bucket's quota even once all that can make way has.
@@ -187,7 +187,7 @@ func (s *step) admit(c Command) object.Reason {
 
 // mayEvict reports whether a bucket's pulled records can make way. Once its origin has been taken away, they could not be fetched again.
 func (s *step) mayEvict(bucket string) bool {
-	return s.buckets.byName[bucket].Origin != "" && !s.erasuresFrozen()
+	return s.buckets.byName.get(bucket).Origin != "" && !s.erasuresFrozen()
 }
 
 // keepToQuota ends an entry that may have taken a bucket past its quota.

@@ -79,7 +79,7 @@ func (s *step) deploy(c Command) Result {
 		return s.release(c)
 	}
 	bucket := c.Key
-	settings := s.buckets.byName[bucket]
+	settings := s.buckets.byName.get(bucket)
 	was, _ := get[history](&s.View, releases, bucket)
 	release, repeat := was.releaseOf(string(c.Value))
 	if repeat {

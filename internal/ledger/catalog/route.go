@@ -9,8 +9,8 @@ func (c *Catalog) RoutesHold(routes []object.Route) bool {
 
 func (index *bucketIndex) routesHold(routes []object.Route) bool {
 	for _, route := range routes {
-		owner := index.byHost[route.Host]
-		if !route.Holds(owner, index.byName[owner]) {
+		owner := index.byHost.get(route.Host)
+		if !route.Holds(owner, index.byName.get(owner)) {
 			return false
 		}
 	}

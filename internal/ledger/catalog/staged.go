@@ -101,7 +101,7 @@ func (s *step) endGrace() {
 	for _, key := range ended {
 		s.Delete(due, key)
 		name, v := splitNameKey(key[numberKeyBytes:])
-		isServicesNow := s.Format >= Format5 && s.buckets.byName[name.Bucket()].Powers.IsWritable(name.Key())
+		isServicesNow := s.Format >= Format5 && s.buckets.byName.get(name.Bucket()).Powers.IsWritable(name.Key())
 		newest, _ := before(&s.View, name, anyVersion)
 		madeWayForIt := s.Format >= Format5 && newest.Deleted // in the entry that staged it, and so with its number
 		if newest.Version != v || madeWayForIt {

@@ -225,7 +225,7 @@ func (s *step) settleNames(sw *Switch, names []object.Name) {
 	for i, name := range names {
 		d := sw.debtTo(&s.View, name)
 		debts[i] = d
-		if d.file == 0 && d.was != 0 && d.newest.Stored == d.was && !s.buckets.byName[sw.Bucket].Powers.IsWritable(name.Key()) {
+		if d.file == 0 && d.was != 0 && d.newest.Stored == d.was && !s.buckets.byName.get(sw.Bucket).Powers.IsWritable(name.Key()) {
 			s.Put(due, dueKey(sw.ElapsedMs, d.newest), []byte(present))
 			dropped[name.Stem()] = append(dropped[name.Stem()], d.newest)
 		}

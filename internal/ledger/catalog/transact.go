@@ -41,7 +41,7 @@ func (s *step) transact(c Command) Result {
 
 // mayWrite keeps a transaction from publishing under a prefix that has just stopped being writable, and so private.
 func (s *step) mayWrite(bucket string, files []object.Record, removed []string) bool {
-	powers := s.buckets.byName[bucket].Powers
+	powers := s.buckets.byName.get(bucket).Powers
 	isOutside := func(key string) bool { return !powers.IsWritable(key) }
 	return !slices.ContainsFunc(removed, isOutside) && !slices.ContainsFunc(files, func(r object.Record) bool { return isOutside(r.Name.Key()) })
 }
