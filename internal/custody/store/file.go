@@ -103,7 +103,7 @@ func (f *Floor) swap(upload object.UploadID, c file) (old file) {
 		return c
 	})
 	if !c.exists() {
-		f.hashed.Delete(upload)
+		f.hashed.remove(upload)
 	}
 	return old
 }

@@ -41,14 +41,12 @@ type Floor struct {
 	// locks are for changes, and no read takes them. hashing merges the readers who all lack a
 	// copy's chunk hashes.
 	locks, hashing uploadLocks
-	// hashed has the checkedHashes of uploads of several chunks, once they have been worked out or
-	// read from a sidecar.
-	hashed      sync.Map
-	staged      atomic.Uint64 // numbers the files under staging/
-	generations atomic.Uint32
-	faults      faults
-	sidecars    *sidecarLog
-	copyLog     *copyLog
+	hashed         hashCache     // of uploads of several chunks
+	staged         atomic.Uint64 // numbers the files under staging/
+	generations    atomic.Uint32
+	faults         faults
+	sidecars       *sidecarLog
+	copyLog        *copyLog
 
 	mu     sync.Mutex // never held across I/O
 	twins  map[object.UploadID][]file

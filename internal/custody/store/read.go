@@ -94,36 +94,25 @@ func (f *Floor) Touched(rec object.Record) bool {
 	return err != nil || c.is(unreadable) || f.hasTwins(c.upload) || f.hashOf(stamp) != c.stamp
 }
 
-type checkedHashes struct {
-	hashes object.ChunkHashes
-	root   object.Hash
-}
-
 func (f *Floor) rememberHashes(upload object.UploadID, hashes object.ChunkHashes, root object.Hash) {
 	if len(hashes) <= object.HashBytes {
 		return
 	}
-	f.hashed.Store(upload, checkedHashes{hashes: hashes, root: root})
+	f.hashed.add(upload, checkedHashes{hashes: hashes, root: root})
 	if !f.find(upload).exists() { // it was removed meanwhile
-		f.hashed.Delete(upload)
+		f.hashed.remove(upload)
 	}
-}
-
-func (f *Floor) knownHashes(upload object.UploadID, root object.Hash) (object.ChunkHashes, bool) {
-	value, _ := f.hashed.Load(upload)
-	known, ok := value.(checkedHashes)
-	return known.hashes, ok && known.root == root
 }
 
 func (f *Floor) hashes(rec object.Record, c file) (object.ChunkHashes, error) {
 	if hashes, ok := rec.InlineChunkHashes(); ok {
 		return hashes, nil
 	}
-	if hashes, ok := f.knownHashes(rec.Upload, rec.Root); ok {
+	if hashes, ok := f.hashed.get(rec.Upload, rec.Root); ok {
 		return hashes, nil
 	}
 	defer f.hashing.lock(rec.Upload)()
-	if hashes, ok := f.knownHashes(rec.Upload, rec.Root); ok {
+	if hashes, ok := f.hashed.get(rec.Upload, rec.Root); ok {
 		return hashes, nil
 	}
 	if kept := f.sidecars.get(rec.Upload).Hashes; rec.Matches(kept) {
