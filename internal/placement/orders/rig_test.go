@@ -106,7 +106,7 @@ func (w *town) takeCounts() (map[roster.Site]int, map[roster.Box]int) {
 
 func (b *box) name() roster.Box                       { return b.net.Self().Box }
 func (b *box) Roster() *roster.Roster                 { return b.members }
-func (b *box) WatchApart(watcher func(ledger.Change))      { b.watcher = watcher }
+func (b *box) WatchApart(watcher func(ledger.Change)) { b.watcher = watcher }
 func (*box) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
 func (*box) Note(placement.Decision)                  {}
 

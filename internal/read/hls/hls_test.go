@@ -30,7 +30,7 @@ type store struct {
 }
 
 func (s *store) WatchApart(watcher func(ledger.Change)) { s.watcher = watcher }
-func (*store) Expedite() (done func())             { return func() {} }
+func (*store) Expedite() (done func())                  { return func() {} }
 
 func (s *store) Newest(name object.Name) (object.Record, bool) {
 	s.mu.Lock()
