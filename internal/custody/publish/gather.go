@@ -85,7 +85,8 @@ func (g *gathering) finish() ([]roster.Member, error) {
 		select {
 		case r := <-g.results:
 			g.recordOutcome(r.Member, r.err)
-			if a := g.waiting[r.Member]; r.err == nil {
+			a := g.waiting[r.Member]
+			if r.err == nil {
 				g.have = append(g.have, r.Member)
 				g.retries.earn()
 				a.finished(r.Member, time.Since(a.began))
