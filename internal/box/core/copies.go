@@ -136,6 +136,7 @@ func (c *Copies) wireCustody(cfg Config, shelf *keep.Shelf) {
 		Net:         cfg.Net,
 		Ledger:      cfg.Ledger,
 		Floor:       c.Floor,
+		Disk:        cfg.Disk,
 		Shelf:       shelf,
 		Census:      c.Census,
 		Pull:        c.Delivery.PullToKeep,

@@ -35,6 +35,7 @@ func (b *Box) wireTrustedHolder(cfg *repair.Config, disk store.Disk, budget *sto
 		Net:    b.Net,
 		Ledger: trustedHoldersView{view: b.view, alone: roster.New([]roster.Member{b.Net.Self()})},
 		Floor:  b.Floor,
+		Disk:   disk,
 		Shelf:  b.Shelf,
 		Census: counts,
 		Pull: func(ctx context.Context, rec object.Record, from []roster.Box, urgent bool, w io.Writer) error {

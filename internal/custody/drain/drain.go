@@ -3,6 +3,7 @@
 package drain
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -61,7 +62,7 @@ func (d *Drainer) drain(ctx context.Context) error {
 		return err
 	}
 	if d.cfg.Ledger.HasLeft(d.self.Box) && d.cfg.Floor.Count() == 0 {
-		return nil
+		return d.checkNoOrphans()
 	}
 	if err := d.mayLeave(ctx); err != nil {
 		return err
@@ -80,7 +81,7 @@ func (d *Drainer) mayLeave(ctx context.Context) error {
 	if d.cfg.Ledger.IsNeededToVote(d.self.Box) {
 		return object.Refuse(object.ConditionFailed, "without %s the network would not have three trusted boxes in two sites; first join another, with `tidewater invite --trusted`", d.self.Box)
 	}
-	return d.cfg.Repairer.CheckDrain()
+	return cmp.Or(d.cfg.Repairer.CheckDrain(), d.cfg.TrustedHolder.CheckNoStrays())
 }
 
 // finish carries on with a drain that the roster shows.
@@ -94,7 +95,19 @@ func (d *Drainer) finish(ctx context.Context) error {
 	if err := d.cfg.TrustedHolder.HandOn(ctx); err != nil {
 		return err
 	}
+	if err := d.checkNoOrphans(); err != nil {
+		return err
+	}
 	return d.leave(ctx)
+}
+
+// checkNoOrphans refuses unless the catalogue accounts for every file on the disk.
+func (d *Drainer) checkNoOrphans() error {
+	files, isKnown := d.cfg.Repairer.Orphans()
+	if files > 0 || !isKnown {
+		return object.Refuse(object.NotNow, "%s may still have files that the ledger has no record of (%d so far); drain it again, or see: tidewater status", d.self.Box, files)
+	}
+	return nil
 }
 
 // awaitRepairOfLacking waits until the versions that the box should have had are whole without it. An empty floor doesn't
@@ -130,6 +143,7 @@ func (d *Drainer) leave(ctx context.Context) error {
 }
 
 // emptyFloor goes on until the floor is shut, since a publish that chose this box earlier may yet leave a copy here.
+// Kept copies that have no record leave by way of the floor, so it is open until they have come there.
 func (d *Drainer) emptyFloor(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -138,8 +152,12 @@ func (d *Drainer) emptyFloor(ctx context.Context) error {
 		}
 		cancel()
 	}()
+	d.reopenForOrphans()
 	for {
-		err := d.cfg.Repairer.Drain(ctx)
+		err := d.cfg.TrustedHolder.AwaitOrphansMoved(ctx)
+		if err == nil {
+			err = d.cfg.Repairer.Drain(ctx)
+		}
 		shut := err == nil && d.shutFloor()
 		switch {
 		case d.staying():
@@ -149,6 +167,15 @@ func (d *Drainer) emptyFloor(ctx context.Context) error {
 		case !sleep.For(ctx, drainPoll):
 			return object.Refuse(object.NotNow, "an upload is still arriving at %s", d.self.Box)
 		}
+	}
+}
+
+// reopenForOrphans undoes an earlier try's shutFloor, if a recovery has given up some of the kept copies since.
+func (d *Drainer) reopenForOrphans() {
+	d.leaving.Lock()
+	defer d.leaving.Unlock()
+	if files, isKnown := d.cfg.TrustedHolder.Orphans(false); files > 0 || !isKnown {
+		d.cfg.Floor.Reopen()
 	}
 }
 

@@ -69,7 +69,7 @@ func (k *TrustedHolder) sweep(ctx context.Context) (pages int, sawAll bool) {
 	if k.catalogues.Load() != catalogue || k.cfg.Ledger.Position() < position {
 		return pages, false
 	}
-	return pages, k.settleUnrecorded(began)
+	return pages, k.settleUnrecorded(began, catalogue)
 }
 
 // followCopysets looks at the versions of each large copyset that has new holders, at a sweep's pace.

@@ -66,6 +66,7 @@ type Config struct {
 	Net    peer.Network
 	Ledger Ledger
 	Floor  *store.Floor
+	Disk   store.Disk
 	Census api.Census
 	// Shelf is nil on an ordinary box, which only answers challenges and reports lost floors.
 	Shelf *Shelf
@@ -88,10 +89,12 @@ type TrustedHolder struct {
 	// have replaced the catalogue.
 	needsSweep atomic.Bool
 	catalogues atomic.Int64
-	fetching   chan struct{} // slots for copies that nobody is waiting for
-	reproving  chan struct{} // has a token while a deletion whose proof lapsed is tried again
-	rebuilt    atomic.Int64
-	hedges     atomic.Int32 // requests that are beside late ones
+	// orphans is nil until they have been counted.
+	orphans   atomic.Pointer[orphanCount]
+	fetching  chan struct{} // slots for copies that nobody is waiting for
+	reproving chan struct{} // has a token while a deletion whose proof lapsed is tried again
+	rebuilt   atomic.Int64
+	hedges    atomic.Int32 // requests that are beside late ones
 	// needsReholding is set when another trusted holder may have lost trash files.
 	needsReholding atomic.Bool
 	// lossReports has the time at which each box last reported a lost floor.
@@ -179,6 +182,21 @@ type membership struct {
 	self roster.Member
 	// demandRoom is the bytes that its disk sets aside for demand copies.
 	demandRoom int64
+	// lostHolderAt is when this box last saw a trusted holder leave the roster undrained, or zero.
+	lostHolderAt time.Time
+}
+
+// lastLoss is lostHolderAt for the membership that follows this one, which may be nil.
+func (m *membership) lastLoss(next *roster.Roster) time.Time {
+	if m == nil {
+		return time.Time{}
+	}
+	for _, holder := range m.trustedHolders {
+		if _, isEnrolled := next.Lookup(holder.Box); !isEnrolled && !holder.Draining {
+			return time.Now()
+		}
+	}
+	return m.lostHolderAt
 }
 
 // hasTrustedHoldersOf reports whether two rosters give each version the same trusted holders, with
@@ -199,6 +217,7 @@ func (k *TrustedHolder) membership() *membership {
 		was := known
 		known = &membership{Roster: present, trustedHolders: custody.TrustedHolders(present), demandRoom: custody.DemandRoom(present, k.self.DiskBytes)}
 		known.self, _ = present.Lookup(k.self.Box)
+		known.lostHolderAt = was.lastLoss(present)
 		k.members.Store(known)
 		if was != nil && !known.hasTrustedHoldersOf(was) {
 			k.needsSweep.Store(true)

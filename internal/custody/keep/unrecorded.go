@@ -15,7 +15,7 @@ const orphanWait = 90 * time.Second
 
 // settleUnrecorded sees to the copies whose records a whole sweep has not met, and reports whether that is the end of them all.
 // They went while the box was away, or in a recovery.
-func (k *TrustedHolder) settleUnrecorded(sweptFrom time.Time) (areSettled bool) {
+func (k *TrustedHolder) settleUnrecorded(sweptFrom time.Time, catalogue int64) (areSettled bool) {
 	k.collect() // those whose erasures it did hear of
 	var unrecorded []ledger.Provenance
 	position := k.cfg.Ledger.Position()
@@ -27,9 +27,19 @@ func (k *TrustedHolder) settleUnrecorded(sweptFrom time.Time) (areSettled bool) 
 		return true
 	})
 	areSettled = true
+	counted := &orphanCount{catalogue: catalogue}
 	for i, fate := range k.cfg.Ledger.Outcomes(unrecorded) {
-		areSettled = k.settle(unrecorded[i], fate.Outcome) && areSettled
+		if k.settle(unrecorded[i], fate.Outcome) {
+			continue
+		}
+		areSettled = false
+		c, _ := k.shelf.look(unrecorded[i].Upload)
+		isAwaited := fate.Outcome == ledger.Pending && c.made.After(c.seen) // it has come ahead of its record
+		if fate.Outcome != ledger.Committed && !isAwaited {
+			counted.files++
+		}
 	}
+	k.orphans.Store(counted)
 	return areSettled
 }
 

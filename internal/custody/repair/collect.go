@@ -45,9 +45,8 @@ func (rp *Repairer) collectErased(ctx context.Context) {
 func (rp *Repairer) resolveUnbound(ctx context.Context) {
 	for sleep.OrWake(ctx, collectInterval, rp.resolveWake) {
 		rp.resolve(rp.unboundFiles())
-		historyID := rp.cfg.Ledger.Here().HistoryID
-		isOfThisHistoryID := func(label store.Label) bool { return label.HistoryID == historyID }
-		rp.undecided.Store(uint32(len(slices.DeleteFunc(rp.unboundFiles(), isOfThisHistoryID))))
+		kept, _ := rp.cfg.TrustedHolders.Orphans(false)
+		rp.undecided.Store(uint32(kept + rp.countUndecided()))
 		rp.verifyAdoptions()
 		rp.cfg.Floor.Tidy()
 	}

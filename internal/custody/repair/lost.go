@@ -262,39 +262,39 @@ type Census interface {
 	ReadElsewhere(ctx context.Context, box roster.Box, versions []object.Version) map[object.Version]roster.Box
 }
 
-// LastCopies counts the versions that would be lost with a box, whether its copies are named, announced, kept, orphans or trash.
+// LastCopies counts the versions that would be lost with a box, and the files on its disk that no version accounts for: its orphans and its trash.
 // Another box's copy counts only if it has been read again, and that box still has it afterwards. So this may take as long as reading
 // all that the box holds. Holders die and restart meanwhile, so what is left in doubt is read again for as long as that gets less.
+//
+// A file passes from the orphans to the catalogue, and from there to the trash. So they are counted in that order, and none slips between.
 func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error) {
+	orphans, wasSilent, unsure := rp.orphansOf(ctx, box)
+	recorded, err := rp.lastRecordedCopies(ctx, box)
+	trash, uncounted := rp.cfg.TrustedHolders.LastTrash(ctx, box)
+	last := orphans + recorded + trash
+	if last == 0 && wasSilent {
+		unsure = cmp.Or(rp.checkStillSilent(ctx, box), rp.checkNothingGivenUp(box))
+	}
+	return last, cmp.Or(err, unsure, uncounted)
+}
+
+func (rp *Repairer) lastRecordedCopies(ctx context.Context, box roster.Box) (int, error) {
 	in := inquiry{box: box, began: rp.cfg.Ledger.Position(), readBy: map[object.Version]roster.Box{}}
-	for before := math.MaxInt; ; {
+	for before := math.MaxInt; ; before = len(in.unread) {
 		maps.Copy(in.readBy, rp.cfg.Census.ReadElsewhere(ctx, box, in.unread))
 		lost, err := rp.takeStockOf(ctx, &in)
 		if err != nil || len(in.unread) == 0 || len(in.unread) >= before {
-			orphans, isSilent, unsure := rp.orphansOf(ctx, box)
-			trash, uncounted := rp.cfg.TrustedHolders.LastTrash(ctx, box)
-			last := lost + len(in.unread) + orphans + trash
-			if last == 0 && isSilent {
-				unsure = rp.checkNothingGivenUp(box)
-			}
-			return last, cmp.Or(err, unsure, uncounted)
+			return lost + len(in.unread), err
 		}
-		before = len(in.unread)
 	}
 }
 
-// orphansOf asks a box how many of its files have yet to be adopted. A silent one has as many as it last told this box of, if it ever did.
-func (rp *Repairer) orphansOf(ctx context.Context, box roster.Box) (count int, isSilent bool, _ error) {
-	said, err := rp.askHealth(ctx, box)
-	if refused(err) {
-		return 0, false, object.Refuse(object.NotNow, "%s can't yet say which last copies it has (%v); try again, or give them up with --force", box, err)
+// checkStillSilent refuses if a box whose orphans could not be counted has come back since.
+func (rp *Repairer) checkStillSilent(ctx context.Context, box roster.Box) error {
+	if _, err := rp.askHealth(ctx, box); err == nil || refused(err) {
+		return object.Refuse(object.NotNow, "%s has come back while its copies were counted; try again", box)
 	}
-	rp.mu.Lock()
-	defer rp.mu.Unlock()
-	if co := rp.coHolders[box]; err != nil && co != nil {
-		said = co.said
-	}
-	return int(said.Orphans), err != nil, nil
+	return nil
 }
 
 // checkNothingGivenUp refuses while a silent box may have orphans that were acknowledged. Only a

@@ -27,6 +27,9 @@ type TrustedHolders interface {
 	// MakeWay tries to free the room for a copy from that of kept ones, and reports whether it has freed any.
 	// Trash goes only once rehearse has fetched and checked all of the copy that needs its room.
 	MakeWay(ctx context.Context, rec object.Record, rehearse func() error) bool
+	// Orphans counts the files outside the floor that no record accounts for, and says whether that is all of them.
+	// Unless it recounts, it gives the last count.
+	Orphans(recounts bool) (files int, isKnown bool)
 	// LastTrash counts the files that a rule erased, and that would be lost with a box.
 	LastTrash(context.Context, roster.Box) (int, error)
 	// ReportLost is given versions of which no floor copy can be found. It does not block.

@@ -95,7 +95,7 @@ type Repairer struct {
 	rotFound               atomic.Bool // rot was found, and it seldom comes alone
 	counts                 struct{ adopted, letGo, rotted, rescued, balanced atomic.Int64 }
 	losses                 *losses
-	// undecided counts the files from other history spans of whose fate the ledger can say nothing yet. They may prove to be orphans.
+	// undecided is how many files, beside those in orphans, the catalogue lately did not account for.
 	undecided atomic.Uint32
 	// arrived is when any transfer last brought bytes.
 	arrived arrival

@@ -49,6 +49,7 @@ func (rp *Repairer) Status() Status {
 		Unreachable: len(rp.missingIn(plightUnreachable)),
 		Missing:     len(rp.missingIn(plightShort)),
 		Rotten:      rp.countRotten(),
+		Orphans:     rp.countOrphans(),
 		Adopted:     rp.counts.adopted.Load(),
 		LetGo:       rp.counts.letGo.Load(),
 		Rotted:      rp.counts.rotted.Load(),
@@ -58,7 +59,6 @@ func (rp *Repairer) Status() Status {
 	short := map[object.CopysetID]int{}
 	lacks := map[object.CopysetID]int{}
 	rp.mu.Lock()
-	s.Orphans = len(rp.orphans)
 	s.Copies = max(0, rp.cfg.Floor.Count()-len(rp.orphans)-len(rp.unbound))
 	for box, co := range rp.coHolders {
 		if co.shared > 0 && co.silent() && !rp.isGone(box) {

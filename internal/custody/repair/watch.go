@@ -59,6 +59,9 @@ type health struct {
 	MayLackMore bool `cbor:"5,keyasint,omitempty"`
 	// Orphans counts its files that have yet to be adopted into lost+found.
 	Orphans uint32 `cbor:"6,keyasint,omitempty"`
+	// WantsRecount, in a request, has those counted afresh. MayHaveMoreOrphans, in its reply, says that they can't all be yet.
+	WantsRecount       bool `cbor:"7,keyasint,omitempty"`
+	MayHaveMoreOrphans bool `cbor:"8,keyasint,omitempty"`
 }
 
 // A coHolder is a box that is named for some of the same copysets, or one that a steward is looking into. Repairer.mu guards it.
@@ -229,6 +232,7 @@ func (rp *Repairer) health() health {
 		Place:      rp.cfg.Ledger.Here(),
 		IsUnfit:    rp.cfg.Floor.Stalled() || rp.stockTaken.Load() == 0,
 		Lacks:      map[object.CopysetID]int{},
+		Orphans:    uint32(rp.countOrphans()),
 		SpareBytes: usage.Limit/100*migrationFillPercent - usage.Floor,
 	}
 	rp.mu.Lock()
@@ -238,7 +242,6 @@ func (rp *Repairer) health() health {
 			own.Lacks[id] = h.lacks
 		}
 	}
-	own.Orphans = uint32(len(rp.orphans)) + rp.undecided.Load()
 	own.MayLackMore = len(own.Lacks) == maxCopysetsListed || len(rp.toReview) > 0 || rp.isReviewing.Load() || !rp.HasTakenStock()
 	return own
 }
@@ -255,7 +258,15 @@ func (rp *Repairer) answerProbe(ctx context.Context, from roster.Box, said healt
 		co.next = time.Now().Add(probeInterval + 2*watchTick) // later than the asker's own next turn, so that one of the two does all the asking
 	}
 	rp.mu.Unlock()
-	return rp.health(), nil
+	own := rp.health()
+	asker, _ := rp.cfg.Ledger.Roster().Lookup(from)
+	if said.WantsRecount && asker.Trusted {
+		orphans, isKnown := rp.Orphans()
+		own.Orphans = uint32(orphans)
+		own.MayHaveMoreOrphans = !isKnown
+		own.Place = rp.cfg.Ledger.Here() // which has the record of every file that was left out
+	}
+	return own, nil
 }
 
 // takeHealthLocked reports whether a box is fit. One whose ledger stands still is not, since it can't know what it should hold.

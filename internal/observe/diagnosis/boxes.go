@@ -54,7 +54,7 @@ func symptoms(b Box, noLeaderInReach bool, found func(kind, symptom)) {
 		note(full, share, "full", "%s take %.0f%% of its disk, so it can keep little near its readers.", what, 100*share)
 	}
 	if h.Orphans > 0 {
-		note(orphans, float64(h.Orphans), "orphaned files", "It keeps %s that the ledger has no record of.", count(h.Orphans, "floor copy", "floor copies"))
+		note(orphans, float64(h.Orphans), "orphaned files", "It keeps %s that the ledger has no record of.", count(h.Orphans, "file", "files"))
 	}
 	if h.Corrupt > 0 {
 		note(corrupt, float64(h.Corrupt), "corrupt copies", "It has found %d in the last hour. They are never served, and are made again.", h.Corrupt)
