@@ -17,8 +17,8 @@ import (
 // sectorBytes is as much as one bad sector spoils.
 const sectorBytes = 4 << 10
 
-// copySetAside is CopyLedger for a history that this box has set aside. It fails for any error that may pass.
-func copySetAside(to, from string) error {
+// CopyOwnLedger is copyWhole for one of this box's own histories, whose record of progress shows what the copy lacks. It fails for any error that may pass.
+func CopyOwnLedger(to, from string) error {
 	disk := filepath.Dir(from)
 	names := []string{replica.CatalogFile}
 	for _, folder := range []string{tables.PacksOf(replica.CatalogFile), logDir} {

@@ -106,8 +106,8 @@ func replaceLedger(dir, from string) error {
 	return os.RemoveAll(filepath.Join(dir, logDir))
 }
 
-// CopyLedger copies whatever a stopped box's ledger directory has of its history into an empty folder.
-func CopyLedger(to, from string) error {
+// copyWhole copies whatever a stopped box's ledger directory has of its history into an empty folder.
+func copyWhole(to, from string) error {
 	err := copyFile(catalogIn(to), catalogIn(from))
 	for _, folder := range []string{tables.PacksOf(replica.CatalogFile), logDir} {
 		if err == nil || errors.Is(err, fs.ErrNotExist) { // an earlier build has no packs

@@ -142,7 +142,7 @@ func (s *Search) noteEpoch(position object.Version) {
 
 // AddSetAside offers the histories that the box has set aside in its ledger's directory. It changes none of them.
 func (s *Search) AddSetAside(dir string) error {
-	candidates, err := s.openSetAside(dir, copySetAside)
+	candidates, err := s.openSetAside(dir, CopyOwnLedger)
 	for _, c := range candidates {
 		s.offer(c, "a ledger that this box had set aside")
 	}
@@ -163,11 +163,11 @@ func (s *Search) AddBackup(load func(path string) error) error {
 // AddDisk offers the ledger in a directory of another stopped box, and prefers it to any history that parts from it.
 // An ordinary box may have been tampered with, so only its entries are taken.
 func (s *Search) AddDisk(box roster.Box, dir string) error {
-	c, err := s.openScratch(func(scratch string) error { return CopyLedger(scratch, dir) })
+	c, err := s.openScratch(func(scratch string) error { return copyWhole(scratch, dir) })
 	if err != nil {
 		return err
 	}
-	setAside, err := s.openSetAside(dir, CopyLedger) // which stops at a bad sector, since the report has only this box's own progress
+	setAside, err := s.openSetAside(dir, copyWhole) // which stops at a bad sector, since the report has only this box's own progress
 	if err != nil {
 		return err
 	}
