@@ -67,16 +67,17 @@ func listTokens(in *invocation) *cobra.Command {
 				return err
 			}
 			return in.show(grants, func(w io.Writer) {
-				fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL\tEXPIRES")
+				fmt.Fprintln(w, "ID\tROLE\tFOR\tLABEL\tEXPIRES\tMAKER")
 				for _, g := range grants {
 					if g.Revoked {
 						g.Role = "revoked"
 					}
+					scope := cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all")
 					expires := "never"
 					if g.ExpiresUnixMs != 0 {
 						expires = g.Expires().UTC().Format(time.RFC3339)
 					}
-					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", g.ID, g.Role, cmp.Or(strings.Join(g.Buckets, ","), string(g.Box), "all"), printable(g.Label), expires)
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", g.ID, g.Role, scope, printable(g.Label), expires, cmp.Or(g.Maker, "-"))
 				}
 			})
 		},
@@ -86,21 +87,23 @@ func listTokens(in *invocation) *cobra.Command {
 func revokeToken(in *invocation) *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke ID",
-		Short: "End a token and its S3 keys, or a join token",
+		Short: "End a token, its S3 keys and the tokens that it made, or a join token",
 		Args:  arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id := access.IDOf(args[0]) // a whole token will do, and its secret stays out of the URL
 			path := "/v1/tokens/"
+			others := ", and any others that it made; see: tidewater token ls"
 			var order any
 			if join, err := identity.ParseToken(args[0]); err == nil {
 				order = admin.JoinToken{Token: args[0]}
 				id = join.ID()
 				path = "/v1/invitations/"
+				others = ""
 			}
 			if err := in.admin(cmd.Context(), http.MethodDelete, path+url.PathEscape(id), order, nil); err != nil {
 				return err
 			}
-			return in.say(map[string]string{"revoked": id}, "revoked token %s", id)
+			return in.say(map[string]string{"revoked": id}, "revoked token %s%s", id, others)
 		},
 	}
 }

@@ -10,4 +10,4 @@
 
 **Test.** `TestARuleCountsARepeatAndItsOriginalAsOneVersion`, `TestARuleOfDaysKeepsEveryNumberOfAVersionThatAnUndoBroughtBack`, `TestARepeatAndItsOriginalHaveOneSetOfTags`.
 
-**Cost.** Each number has its own bytes, so they count toward the quota for as long as the version is kept. Until an upgrade ends, the rule is as it was.
+**Cost.** Each number has its own bytes, so they count toward the quota for as long as the version is kept. Until an upgrade ends, an undo in a bucket that keeps a number of versions gets 409.
