@@ -55,7 +55,7 @@ func TestVotersThatCopyALogWithTwoChangesOfSeatsElectNobodyByTheSeatsBeforeBoth(
 		last := n.at(leader).Position()
 		time.Sleep(2 * time.Second)
 		for _, box := range append(stayed[:2:2], leader) {
-			n.require(n.at(box).Vouch())
+			n.require(n.at(box).Vouch(n.Context()))
 		}
 		n.within(30*time.Second, "the two go on", func() bool { return n.at(leader).Position() > last })
 		time.Sleep(10 * time.Second)

@@ -46,9 +46,6 @@ func (view *View) IsNeededToVote(box roster.Box) bool {
 	return member.Trusted && !voting.CanForm(others)
 }
 
-// Vouch has this box vote on an operator's word that its disk has not been put back.
-func (l *Ledger) Vouch() error { return l.voter.Vouch() }
-
 // MayBeSecondLedger reports whether the ledger has nothing to lose, and may be a copy from before the network grew.
 // A build from before Format4 left no sign of that but a roster of one.
 func (w *Writer) MayBeSecondLedger() bool {

@@ -52,10 +52,10 @@ func TestAfterARebootTheThirdOfFiveVotersWaitsUntilAnOperatorVouchesForItsDisk(t
 		if _, serves := n.at(third).Newest("maps/a"); !serves || n.at(third).CaughtUp(n.Context()) != nil || !n.waitsFor([]roster.Box{third}, "vouch") {
 			n.Fatalf("it does not serve, or does not say what it needs: %+v", n.at(third).Status())
 		}
-		if err := n.at(leader).Vouch(); reason(err) != object.ConditionFailed {
+		if err := n.at(leader).Vouch(n.Context()); reason(err) != object.ConditionFailed {
 			n.Errorf("vouching for a box that votes gave %v", err)
 		}
-		n.require(n.at(third).Vouch())
+		n.require(n.at(third).Vouch(n.Context()))
 		n.settle(3)
 		n.publish(leader, "maps/a")
 	})
@@ -104,7 +104,7 @@ func TestAVoterWhoseSeatHasRottedCountsAsAnOldDiskThroughRestarts(t *testing.T) 
 		}
 		n.start(n.all[:4]...)
 		n.expectNoPublish(n.all[2])
-		if err := n.at(rotten[0]).Vouch(); reason(err) != object.ConditionFailed {
+		if err := n.at(rotten[0]).Vouch(n.Context()); reason(err) != object.ConditionFailed {
 			n.Errorf("vouching for it gave %v", err)
 		}
 		n.start(n.all[4])

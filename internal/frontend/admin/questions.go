@@ -43,7 +43,7 @@ type Ledger interface {
 	Format() catalog.Format
 	List(prefix, after string, limit int) []object.Record
 	FinishUpgrade(context.Context) error
-	Vouch() error
+	Vouch(context.Context) error
 	Recovered() bool
 	DismissForks(context.Context) error
 	Newest(object.Name) (object.Record, bool)

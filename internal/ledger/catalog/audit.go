@@ -24,6 +24,9 @@ const (
 	othersTrail = "o"
 )
 
+// VouchPrefix and a box's name are a setting that never has a value. Clearing it puts an operator's vouch for that box in the trail.
+const VouchPrefix = "vouch/"
+
 // An Order is what the audit trail has of one request.
 type Order struct {
 	Position object.Version `cbor:"1,keyasint"`

@@ -85,6 +85,8 @@ func whatWasSet(o catalog.Order, grants map[string]access.Grant) string {
 		return fmt.Sprintf("let token %s %q outlast its maker", id, grants[id].Label)
 	case isToken:
 		return "create " + describeGrant(grants[id])
+	case strings.HasPrefix(c.Key, catalog.VouchPrefix):
+		return "vouch for the disk of box " + strings.TrimPrefix(c.Key, catalog.VouchPrefix)
 	case c.Key == catalog.FreezeKey:
 		return "confirm a recovery"
 	case o.IsCut:
