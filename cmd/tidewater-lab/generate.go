@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os/signal"
 	"slices"
 	"strings"
 
@@ -25,6 +26,7 @@ func newGenerateCommand() *cobra.Command {
 		Example: "  tidewater-lab generate rush --boxes 40 --seed 7 --out rush",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			signal.Reset() // it starts nothing that must be stopped, and heeds no context
 			o.Scenario = args[0]
 			w, summary, err := generate.Generate(o)
 			if err != nil {

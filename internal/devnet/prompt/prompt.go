@@ -23,9 +23,14 @@ const (
 // Keep gives an urgency to the threads of some processes, as they come, until ctx ends. It leaves none of them
 // real-time. Their children don't inherit it.
 func Keep(ctx context.Context, urgency Urgency, pids ...int) {
+	KeepWhile(ctx, urgency, func(Urgency) bool { return true }, pids...)
+}
+
+// KeepWhile is Keep, for as long as lasts says so. That is asked each second.
+func KeepWhile(ctx context.Context, urgency Urgency, lasts func(Urgency) bool, pids ...int) {
 	defer relax(pids)
 	hasten(pids, urgency)
-	for sleep.For(ctx, time.Second) {
+	for sleep.For(ctx, time.Second) && lasts(urgency) {
 		hasten(pids, urgency)
 	}
 }

@@ -47,9 +47,19 @@ type Findings struct {
 	Violations, Notes []string
 	Failures          Failures
 	counts            map[Promise]int
+	kinds             map[Kind]int // of the machine at hand
 }
 
 func (f *Findings) violate(p Promise, format string, args ...any) {
+	f.violateAs(Kind(p), p, format, args...)
+}
+
+func (f *Findings) violateAs(kind Kind, p Promise, format string, args ...any) {
+	f.kinds[kind]++
+	f.list(p, format, args...)
+}
+
+func (f *Findings) list(p Promise, format string, args ...any) {
 	f.counts[p]++
 	if f.counts[p] <= mostListed {
 		f.Violations = append(f.Violations, string(p)+": "+fmt.Sprintf(format, args...))
@@ -60,6 +70,7 @@ func (f *Findings) violate(p Promise, format string, args ...any) {
 type Share struct {
 	Violations []string
 	Counts     map[Promise]int
+	Kinds      map[Kind]int
 	Failures   Failures
 	// Telling are the few reads that add to what is known of a publish. They are checked last, one at a time.
 	Telling []history.Row
@@ -70,7 +81,7 @@ func (f *Findings) add(more Share) {
 	for _, violation := range more.Violations {
 		promise, what, _ := strings.Cut(violation, ": ")
 		listed[Promise(promise)]++
-		f.violate(Promise(promise), "%s", what)
+		f.list(Promise(promise), "%s", what)
 	}
 	for p, n := range more.Counts {
 		f.counts[p] += n - listed[p]
@@ -151,7 +162,7 @@ func Combine(sites []workload.Site, shares []Share, records ...history.Record) (
 // newChecker learns the run's publishes, faults and floor copies.
 func newChecker(sites []workload.Site, records []history.Record) (*checker, error) {
 	c := &checker{
-		Findings:    Findings{Violations: []string{}, counts: map[Promise]int{}},
+		Findings:    Findings{Violations: []string{}, counts: map[Promise]int{}, kinds: map[Kind]int{}},
 		sites:       sites,
 		end:         outage.Forever,
 		puts:        map[string][]*publish{},
@@ -183,7 +194,7 @@ func newChecker(sites []workload.Site, records []history.Record) (*checker, erro
 // checkRequests goes through one machine's requests. It changes nothing in c, so several may run side by side.
 func (c *checker) checkRequests(r history.Record) (Share, error) {
 	part := *c
-	part.Findings = Findings{counts: map[Promise]int{}}
+	part.Findings = Findings{counts: map[Promise]int{}, kinds: map[Kind]int{}}
 	seen := memories{}
 	var telling []history.Row
 	err := history.Each(func(row history.Row) {
@@ -195,12 +206,14 @@ func (c *checker) checkRequests(r history.Record) (Share, error) {
 		part.checkForward(seen, row)
 		part.countFailure(row)
 	}, r.Details)
-	return Share{Violations: part.Violations, Counts: part.counts, Failures: part.Failures, Telling: telling}, err
+	return Share{Violations: part.Violations, Counts: part.counts, Kinds: part.kinds, Failures: part.Failures, Telling: telling}, err
 }
 
 func (c *checker) conclude(shares []Share, records []history.Record) (Findings, error) {
 	c.checkVersionOrder()
+	byMachines := tally{}
 	for i, r := range records {
+		clear(c.kinds)
 		c.Findings.add(shares[i])
 		for _, row := range shares[i].Telling {
 			c.checkRow(row)
@@ -209,7 +222,10 @@ func (c *checker) conclude(shares []Share, records []history.Record) (Findings, 
 		if err != nil {
 			return Findings{}, err
 		}
+		byMachines.add(shares[i].Kinds, stateOf(r))
+		byMachines.add(c.kinds, stateOf(r))
 	}
+	c.Notes = append(c.Notes, byMachines.notes()...)
 	if !c.caches {
 		c.checkFloors()
 		if c.Failures.NoBox+c.Failures.NoCopy+c.Failures.Avoidable > 0 {

@@ -14,6 +14,7 @@ import (
 // anything older, from a box that for those 10 s ran and could reach the publisher's box and a copy.
 func (c *checker) checkVisible(row history.Row) {
 	var got string
+	kind := oldVersion
 	switch {
 	case row.Phase == history.Closing || row.Outcome == history.Wrong:
 		return
@@ -23,8 +24,10 @@ func (c *checker) checkVisible(row history.Row) {
 		}
 	case row.Status == http.StatusNotFound && row.Bytes == 0:
 		got = "a 404"
+		kind = falseAbsence
 	case row.Object == history.ProbeName:
 		got = "no answer (" + row.Note + ")"
+		kind = notServed
 	default:
 		c.checkServed(row)
 		return
@@ -33,7 +36,7 @@ func (c *checker) checkVisible(row history.Row) {
 	window := outage.Span{From: row.Due - VisibleWithin, To: row.End()}
 	for _, p := range slices.Backward(c.puts[row.Object]) {
 		if p.acked && p.version > row.Version && p.span.To <= window.From && c.couldReach(box, p, window) {
-			c.violate(Visible, "%s got %s from %s, %s after version %d was acknowledged", describe(row),
+			c.violateAs(kind, Visible, "%s got %s from %s, %s after version %d was acknowledged", describe(row),
 				cmp.Or(got, fmt.Sprint("version ", row.Version)), box, seconds(row.Due-p.span.To), p.version)
 			return
 		}
@@ -51,7 +54,7 @@ func (c *checker) checkServed(row history.Row) {
 	for _, p := range slices.Backward(c.puts[row.Object]) {
 		wouldDo := p.acked && p.version >= max(row.MinVersion, row.Version)
 		if wouldDo && p.span.To <= window.From && c.couldStillServe(row.Box, p, window) {
-			c.violate(Visible, "%s was not served (%s: %s), with a copy of version %d in reach", describe(row), row.Outcome, row.Note, p.version)
+			c.violateAs(notServed, Visible, "%s was not served (%s: %s), with a copy of version %d in reach", describe(row), row.Outcome, row.Note, p.version)
 			return
 		}
 	}

@@ -30,6 +30,9 @@ const (
 
 // noteStrains records the ways in which the lab itself ran short.
 func (s *session) noteStrains() {
+	if s.yielded >= time.Second {
+		s.timeline.Strains = append(s.timeline.Strains, fmt.Sprintf("the machine was full, so for %.0f s the player had only its fair share", s.yielded.Seconds()))
+	}
 	if n := s.clients.Starved(); n > 0 {
 		s.timeline.Strains = append(s.timeline.Strains, fmt.Sprintf("%d live reads found the lab with no connection to spare", n))
 	}

@@ -26,23 +26,30 @@ const (
 	preloadProfileAfter = 10 * time.Second
 )
 
-// prepareProfiles gains access to those of ProfileBoxes that are on this machine.
+// prepareProfiles gains access to those of ProfileBoxes that are on this machine. In case of a collapse, when no token
+// could be made, it does so for the machine's first box and its trusted ones too.
 func (s *session) prepareProfiles(ctx context.Context) error {
 	s.profilers = map[string]system.Profiler{}
-	for _, box := range s.localBoxes() {
-		asTrusted := slices.Contains(s.ProfileBoxes, trustedName) && slices.Contains(s.workload.Trusted, box.Name)
-		if !asTrusted && !slices.Contains(s.ProfileBoxes, box.Name) {
-			continue
-		}
-		inspected, ok := s.system.(system.Inspected)
-		if !ok {
+	s.standby = map[string]system.Profiler{}
+	inspected, canProfile := s.system.(system.Inspected)
+	for i, box := range s.localBoxes() {
+		isTrusted := slices.Contains(s.workload.Trusted, box.Name)
+		isChosen := isTrusted && slices.Contains(s.ProfileBoxes, trustedName) || slices.Contains(s.ProfileBoxes, box.Name)
+		into := s.profilers
+		switch {
+		case isChosen && !canProfile:
 			return errors.New("this system can't be profiled")
+		case isChosen:
+		case canProfile && s.spans() && (isTrusted || i == 0):
+			into = s.standby
+		default:
+			continue
 		}
 		profiler, err := inspected.Profiler(ctx, box.Name)
 		if err != nil {
 			return err
 		}
-		s.profilers[box.Name] = profiler
+		into[box.Name] = profiler
 	}
 	return nil
 }
@@ -84,6 +91,20 @@ func (s *session) profileAll(ctx context.Context, when string) {
 	if slices.Contains(s.ProfileBoxes, playerName) {
 		taking.Go(func() { s.profilePlayer(ctx, when) })
 	}
+}
+
+// profileCollapse is profileAll, whether or not anything was chosen.
+func (s *session) profileCollapse(ctx context.Context) {
+	const when = "collapse"
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	for box, profiler := range s.standby {
+		taking.Go(func() { s.profileBox(ctx, box, profiler, when) })
+	}
+	if !slices.Contains(s.ProfileBoxes, playerName) {
+		taking.Go(func() { s.profilePlayer(ctx, when) })
+	}
+	s.profileAll(ctx, when)
 }
 
 func (s *session) profileBox(ctx context.Context, box string, profiler system.Profiler, when string) {

@@ -65,7 +65,8 @@ type Options struct {
 	PlayOn bool
 	// RealTime has the player and the links run ahead of the boxes whenever they wake.
 	RealTime bool
-	// ProfileBoxes are profiled at each moment of ProfileAt, in a long preload, and at a collapse.
+	// ProfileBoxes are profiled at each moment of ProfileAt, in a long preload, and at a collapse. So are the player and
+	// some other boxes, at a collapse only.
 	ProfileBoxes []string
 	ProfileAt    []time.Duration
 	Progress     io.Writer
@@ -87,8 +88,11 @@ type session struct {
 	files       *files
 	auditor     *audit.Auditor
 	clients     *client.Clients
-	profilers   map[string]system.Profiler
-	timeline    history.Timeline
+	// profilers are for the boxes that were chosen, and standby for those that are profiled only at a collapse.
+	profilers, standby map[string]system.Profiler
+	timeline           history.Timeline
+	// yielded is how long the player gave up its real-time priority.
+	yielded time.Duration
 	// stageBegan is when the last of the timeline's Stages ended, and machineThen was read.
 	stageBegan  time.Time
 	machineThen usage.Machine

@@ -6,19 +6,62 @@ import (
 	"os"
 	runtimemetrics "runtime/metrics"
 	"slices"
+	"sync"
+	"time"
 
 	"harborline.example/tidewater/internal/devnet/prompt"
+	"harborline.example/tidewater/lab/bench/usage"
 )
 
 // keepPrompt has the lab's threads run soon after they wake.
 func (s *session) keepPrompt(ctx context.Context) (relax func()) {
-	ctx, relax = context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
 	if s.RealTime {
-		go prompt.Keep(ctx, prompt.RealTime, append(s.system.Links().PIDs(), os.Getpid())...)
+		keeping.Go(func() { prompt.Keep(ctx, prompt.RealTime, s.system.Links().PIDs()...) })
+		keeping.Go(func() { s.keepPlayerPrompt(ctx) })
 	} else {
-		go prompt.Keep(ctx, prompt.Fair, os.Getpid())
+		keeping.Go(func() { prompt.Keep(ctx, prompt.Fair, os.Getpid()) })
 	}
-	return relax
+	return func() {
+		cancel()
+		keeping.Wait()
+	}
+}
+
+// Real clients bring processors of their own. The player's retries take the boxes', just when those are short, so at real-time
+// priority it would keep a machine from ever recovering. It has only its fair share from when fullMachine of the cores' time
+// is used, until that is back at roomyMachine. Reads are still timed from when they were due.
+const (
+	fullMachine  = 0.95
+	roomyMachine = 0.8
+)
+
+// urgencyAfter is the player's for the next second, given how busy the machine was in the last.
+func urgencyAfter(was prompt.Urgency, busy float64) prompt.Urgency {
+	switch {
+	case busy >= fullMachine:
+		return prompt.Fair
+	case busy <= roomyMachine:
+		return prompt.RealTime
+	}
+	return was
+}
+
+func (s *session) keepPlayerPrompt(ctx context.Context) {
+	before := usage.ReadMachine()
+	lasts := func(urgency prompt.Urgency) bool {
+		now := usage.ReadMachine()
+		busy := now.BusySince(before)
+		before = now
+		return urgencyAfter(urgency, busy) == urgency
+	}
+	for ctx.Err() == nil {
+		prompt.KeepWhile(ctx, prompt.RealTime, lasts, os.Getpid())
+		began := time.Now()
+		prompt.KeepWhile(ctx, prompt.Fair, lasts, os.Getpid())
+		s.yielded += time.Since(began)
+	}
 }
 
 // mostQueuedSeconds at the 99th percentile is the limit that the player's lateness has.

@@ -2,7 +2,10 @@ package run
 
 import (
 	runtimemetrics "runtime/metrics"
+	"slices"
 	"testing"
+
+	"harborline.example/tidewater/internal/devnet/prompt"
 )
 
 func TestTheLabIsStrainedIfOverOneWaitInAHundredForAThreadIsLong(t *testing.T) {
@@ -13,5 +16,17 @@ func TestTheLabIsStrainedIfOverOneWaitInAHundredForAThreadIsLong(t *testing.T) {
 		if got := queueingStrains(reading(0, 500), reading(1000-long, 500+long)); len(got) != want {
 			t.Errorf("%d long waits in 1,000 gave %q", long, got)
 		}
+	}
+}
+
+func TestThePlayerYieldsOnAFullMachineUntilThereIsRoomAgain(t *testing.T) {
+	urgency := prompt.RealTime
+	var yields []bool
+	for _, busy := range []float64{0.9, 0.99, 0.9, 0.7} {
+		urgency = urgencyAfter(urgency, busy)
+		yields = append(yields, urgency == prompt.Fair)
+	}
+	if !slices.Equal(yields, []bool{false, true, true, false}) {
+		t.Errorf("it yielded: %v", yields)
 	}
 }

@@ -117,7 +117,7 @@ func (s *session) stopAtCollapse(ctx context.Context, p *player.Player) string {
 	}
 	why := fmt.Sprintf("at %.0f s: %s", s.clock().Seconds(), s.meeting.News().Collapsed)
 	s.say("the network has collapsed, %s", why)
-	s.profileAll(ctx, "collapse")
+	s.profileCollapse(ctx)
 	if !p.Stop() {
 		return ""
 	}

@@ -62,10 +62,9 @@ func (h Hosts) mostBoxes(sites []workload.Site) (int, error) {
 // The workload has one read in sample.
 func WritePlan(dir string, w *workload.Workload, sample int, on Hosts) (Forecast, error) {
 	var hosts []string
-	var cores []float64
+	cores := believedCores(on.Machines)
 	for _, m := range on.Machines {
 		hosts = append(hosts, m.Name)
-		cores = append(cores, m.Cores)
 	}
 	if len(hosts) == 0 || len(slices.Compact(slices.Sorted(slices.Values(hosts)))) != len(hosts) {
 		return Forecast{}, errors.New("a plan needs one or more hosts, all different")

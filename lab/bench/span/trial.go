@@ -118,3 +118,16 @@ func Choose(machines []Machine, count int) (chosen, spare []Machine, err error) 
 	}
 	return chosen, spare, nil
 }
+
+// believedCores is what each machine is dealt by. A trial shows that one is slow, but hardly that another will stay fast:
+// among 225, those that it found fastest tipped first. So only a third of what one has above the median counts.
+func believedCores(machines []Machine) (cores []float64) {
+	for _, m := range machines {
+		cores = append(cores, m.Cores)
+	}
+	sorted := slices.Sorted(slices.Values(cores))
+	for i, c := range cores {
+		cores[i] = c - max(0, c-sorted[len(sorted)/2])*2/3
+	}
+	return cores
+}

@@ -34,3 +34,10 @@ func TestAHostsFileWithABadLineIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineThatSeemsFastIsDealtLittleMoreAndOneThatSeemsSlowLess(t *testing.T) {
+	got := believedCores([]Machine{{Cores: 11}, {Cores: 5}, {Cores: 8}})
+	if fmt.Sprint(got) != "[9 5 8]" {
+		t.Errorf("they are dealt by %v", got)
+	}
+}
