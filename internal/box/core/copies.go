@@ -103,7 +103,7 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 	published := func(rec, previous object.Record) {
 		engine.Published(firstFile(cfg.Ledger, rec), firstFile(cfg.Ledger, previous))
 	}
-	cfg.Ledger.Watch(func(change ledger.Change) {
+	cfg.Ledger.WatchApart(func(change ledger.Change) {
 		switch {
 		case change.Reset:
 			engine.MayHaveMissedErasures()
