@@ -40,6 +40,7 @@ Where under a quarter are well, nobody stands aside, but the well boxes pass the
 ## The connection's reader
 
 Readers' notices now wait in a line of their own for each connection, and the ledger's are taken at once. A goroutine for each chunk was not built: thousands would meet at the fetcher's lock.
+Its cost is within the noise. Six boxes took 2,000 reads a second, of which 84% missed. In three runs of each, alternately, a read took 459, 462 and 450 µs of CPU before, and 437, 420 and 490 after.
 The ledger's messages have their own allowance of handlers, and those of up to 16 KB pass readers' chunks in the sender's queue.
 
 Watchers that share a lock with readers are told from one queue of 4,096 changes. If that fills, the ledger does wait: to drop a change could leave an erased copy on the disk.

@@ -48,6 +48,7 @@ func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Cop
 	slices.SortStableFunc(lacking, func(a, b object.FloorFile) int { return cmp.Compare(a.Size, b.Size) })
 	defer func() { rp.noteLacking(h, len(slices.DeleteFunc(rp.contents(set.ID), isHere))) }()
 	var paced []wantedCopy
+	nowhere := 0
 	for batch := range slices.Chunk(lacking, batchVersions) {
 		err := rp.checkUnchanged(ctx, set)
 		if err != nil {
@@ -55,6 +56,9 @@ func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Cop
 		}
 		var urgent []wantedCopy
 		for _, c := range rp.locate(ctx, rp.recordsOf(batch)) {
+			if rp.isNowhere(c) {
+				nowhere++
+			}
 			t, _ := termsOf(c.have)
 			if t.isUrgent() && len(c.have) > 0 && toHalf > 0 {
 				rp.addToHalf(h, toHalf)
@@ -70,6 +74,9 @@ func (rp *Repairer) fetchCopyset(ctx context.Context, h *holding, set object.Cop
 		if errors.Is(failure, errUnwanted) {
 			return failure
 		}
+	}
+	if nowhere == len(lacking) && errors.Is(failure, errNoSource) {
+		return errInVain
 	}
 	return worse(failure, rp.fetchEach(ctx, paced, fetching{termsOf: termsOf, holding: h, pacedUntil: time.Now().Add(pacedTime)}))
 }

@@ -122,8 +122,9 @@ func (rp *Repairer) isMissing(rec object.Record) bool {
 }
 
 func (rp *Repairer) watchForLosses(ctx context.Context) {
+	var lostSought time.Time
 	for sleep.For(ctx, lossInterval) {
-		damaged, _ := rp.findLost(ctx) // it fails only when ctx ends
+		damaged, _ := rp.findLost(ctx, rp.dueForSearch(&lostSought)) // it fails only when ctx ends
 		rand.Shuffle(len(damaged), reflect.Swapper(damaged))
 		for _, rec := range damaged[:min(len(damaged), maxSalvaged)] {
 			_ = rp.makeCopy(ctx, rec, source{pull: pullNothing, isDamaged: true}, atOnce) // or it stays lost
@@ -135,15 +136,15 @@ func pullNothing(context.Context, object.Record, []roster.Box, bool, io.Writer) 
 	return errNoSource
 }
 
-// findLost brings the losses up to date. It lists the versions of which only other boxes have anything, and that is damaged.
-func (rp *Repairer) findLost(ctx context.Context) (damaged []object.Record, _ error) {
+// findLost brings some of the losses up to date. It lists the versions of which only other boxes have anything, and that is damaged.
+func (rp *Repairer) findLost(ctx context.Context, versions []object.Version) (damaged []object.Record, _ error) {
 	leave, err := acquireSlot(ctx, rp.losses.looking)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
 	logged := 0
-	for page := range slices.Chunk(rp.losses.versions(), scanPage) {
+	for page := range slices.Chunk(versions, scanPage) {
 		unfound := rp.findFloors(ctx, rp.stillMissing(page))
 		found := rp.survey(ctx, unfound, rp.holdersAndTrustedHolders, askTimeout)
 		isCurrent := len(unfound) > 0 && rp.cfg.Ledger.CatchUp(ctx) == nil // other holders may have heard of an erasure first

@@ -159,6 +159,9 @@ func (rp *Repairer) endPass(h *holding, err error) {
 		if !errors.Is(err, errStuck) {
 			wait = min(wait, maxBackoff)
 		}
+		if errors.Is(err, errInVain) {
+			wait = max(wait, rp.restLocked())
+		}
 		h.failures++
 		rp.enqueueLocked(h, wait/2+rand.N(wait/2))
 	case h.due.IsZero():

@@ -129,7 +129,7 @@ type Findings struct {
 
 // Check re-reads every floor copy now, and asks its other holders for theirs. It also looks for those that the box should have, and has not.
 func (rp *Repairer) Check(ctx context.Context) (Findings, error) {
-	_, err := rp.findLost(ctx)
+	_, err := rp.findLost(ctx, rp.losses.versions())
 	if err != nil {
 		return Findings{}, err
 	}
