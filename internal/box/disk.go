@@ -67,8 +67,8 @@ func (b *box) fitBudget() {
 	if available, err := b.volume.Available(); err == nil {
 		b.diskFull.Store(!b.budget.Fit(available - b.ledger.Headroom()))
 	}
-	if inodes, err := b.volume.FreeInodes(); err == nil {
-		b.budget.SetFreeInodes(inodes)
+	if room, err := b.volume.FileRoom(); err == nil {
+		b.budget.SetFileRoom(room)
 	}
 }
 

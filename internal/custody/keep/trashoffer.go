@@ -91,7 +91,7 @@ func (k *TrustedHolder) takeTrash(ctx context.Context, offer trashPart) (isInTra
 		return false, nil
 	}
 	if err == nil {
-		err = k.shelf.disk.SyncDir(trash.Dir)
+		err = k.shelf.trash.Sync(offer.Upload)
 	}
 	return err == nil && !k.isLeaving(), err
 }
@@ -135,7 +135,7 @@ func (k *TrustedHolder) fetchTrash(ctx context.Context, offer trashPart) error {
 		return fmt.Errorf("fetch the trash file %s from %s: its bytes don't match their hash", offer.file().Path(), offer.From)
 	}
 	worse, err := k.installTrash(offer, atBest, st)
-	if err == nil && isProved && k.shelf.disk.SyncDir(trash.Dir) == nil {
+	if err == nil && isProved && len(worse) > 0 && k.shelf.trash.Sync(offer.Upload) == nil {
 		_ = k.shelf.trash.Drop(worse...) // or else they have their time
 	}
 	return err

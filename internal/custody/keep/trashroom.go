@@ -34,7 +34,7 @@ type trashGrace struct {
 func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	k.membership() // which sets the room for demand copies
 	shares := k.shelf.budget.Shares()
-	room := custody.TrashRoom{Trash: k.shelf.trash.Size()}
+	room := custody.TrashRoom{Trash: k.shelf.trash.Size(), FolderInodes: shares.PerFolder}
 	room.Readable = custody.Space{Bytes: shares.Floor + shares.Kept - shares.Trash, Inodes: int64(k.cfg.Floor.Count() + k.shelf.Count())}
 	present := custody.Space{Bytes: shares.Limit, Inodes: shares.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
 	g := &k.trashGrace

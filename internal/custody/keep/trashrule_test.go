@@ -1,11 +1,14 @@
 package keep_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 func trashAt(n *custodytest.Network, place int) int {
@@ -93,4 +96,49 @@ func TestALedgerWithNoRoomGetsThatOfTrashOnlyIfAnotherBoxWithRoomHasIt(t *testin
 			expectHeldTwice(t, n, rec)
 		}
 	})
+}
+
+func TestTheTrashThatADrainHandsOnKeepsItsNamesThroughAPowerCutJustAfter(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		leaving := n.Keeping(rec)[0]
+		n.Log.Erase(rec, true)
+		time.Sleep(soon)
+		if err := drain(t, n, leaving); err != nil {
+			t.Fatal(err)
+		}
+		for _, box := range trustedHolders {
+			n.Box(box).Disk.LosePower(true)
+		}
+		n.Box(leaving).Disk.Delete("released/")
+		expectHeldTwice(t, n, rec)
+	})
+}
+
+func TestWhatARuleErasedIsCopiedAgainThoughTheLedgerHasForgottenWhoErasedWhat(t *testing.T) {
+	var symptom error
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		n.Log.ForgetWriteOffs()
+		rec := publishUntil(t, n, 0, 2000)
+		time.Sleep(soon)
+		lost := n.Keeping(rec)[0]
+		before := map[roster.Box]custodytest.Backup{}
+		for _, box := range without(trustedHolders, lost) {
+			before[box] = n.Back(box)
+		}
+		n.Crash(lost)
+		n.Log.Erase(rec, true)
+		for box, disk := range before {
+			n.Restore(box, disk.WithSnapshot())
+		}
+		time.Sleep(later)
+		switch files := len(trash(n)[""]) + len(trash(n)[rec.Name]); files {
+		case 1:
+			symptom = errors.New("one box has it")
+		case 0:
+			t.Fatal("no box has it")
+		}
+	})
+	knownbug.Expect(t, "trash-without-proof-is-kept-once", symptom)
 }

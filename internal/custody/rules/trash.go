@@ -45,6 +45,8 @@ type TrashRoom struct {
 	// costs the trash a file.
 	Readable Space
 	Trash    Space
+	// FolderInodes is the most files that its one folder can take.
+	FolderInodes int64
 	// RecentBytes is the most that the trash has had within its share, in the last ShortageGrace.
 	RecentBytes int64
 }
@@ -55,7 +57,7 @@ func (r TrashRoom) spare() Space {
 
 // Share is the trash's half of the spare room. With more, a live stream would take it all.
 func (r TrashRoom) Share() Space {
-	return Space{Bytes: r.spare().Bytes / 2, Inodes: r.spare().Inodes / 2}
+	return Space{Bytes: r.spare().Bytes / 2, Inodes: min(r.spare().Inodes/2, r.FolderInodes)}
 }
 
 // allowed is the share, or what the trash has lately had if that is spare. So a large version that

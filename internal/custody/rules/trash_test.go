@@ -12,6 +12,7 @@ func TestTheTrashVerdictFreesEnoughOfBothAndDeletesNothingThatItCouldSpare(t *te
 	for range 5000 {
 		var versions []TrashVersion
 		room := TrashRoom{Limit: Space{Bytes: random.Int64N(4000), Inodes: random.Int64N(120)}, Readable: Space{Bytes: 100, Inodes: 5}, DemandRoom: 50}
+		room.FolderInodes = random.Int64N(120)
 		for range 1 + random.IntN(12) {
 			versions = append(versions, TrashVersion{Space: Space{Bytes: 1 << random.IntN(10), Inodes: 2 << random.IntN(3)}})
 			room.Trash = room.Trash.Plus(versions[len(versions)-1].Space)
@@ -22,7 +23,7 @@ func TestTheTrashVerdictFreesEnoughOfBothAndDeletesNothingThatItCouldSpare(t *te
 			left = left.Less(versions[place].Space)
 		}
 		couldBeSpared := func(place int) bool { return room.Share().Covers(left.Plus(versions[place].Space)) }
-		if !room.Share().Covers(left) || slices.ContainsFunc(places, couldBeSpared) {
+		if left.Inodes > room.FolderInodes || !room.Share().Covers(left) || slices.ContainsFunc(places, couldBeSpared) {
 			t.Fatalf("in %+v, of %v, it deletes those at %v", room, versions, places)
 		}
 	}

@@ -246,13 +246,3 @@ func (d *Dir) Available() (int64, error) {
 	}
 	return int64(s.Bavail) * unitBytes(&s), nil
 }
-
-// FreeInodes is how many more files the file system would take, or AnyInodes if it has no such limit.
-func (d *Dir) FreeInodes() (int64, error) {
-	var s unix.Statfs_t
-	err := d.inPlace("statfs", ".", func(dir int) error { return unix.Fstatfs(dir, &s) })
-	if s.Files == 0 {
-		return AnyInodes, err
-	}
-	return int64(min(s.Ffree, AnyInodes)), err
-}

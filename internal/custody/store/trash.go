@@ -4,12 +4,8 @@ import "harborline.example/tidewater/internal/object"
 
 // Some of the kept bytes are trash: versions that a rule has erased.
 
-const (
-	// TrashIndexDir has what a box notes about its trash. Like the sidecars, it is outside the budget.
-	TrashIndexDir = "trash-index"
-	// AnyInodes is more files than any disk holds.
-	AnyInodes = 1 << 40
-)
+// TrashIndexDir has what a box notes about its trash. Like the sidecars, it is outside the budget.
+const TrashIndexDir = "trash-index"
 
 // TrashAdvice is the way out for an upload that needs the room of trash files.
 const TrashAdvice = "move files out of released/ in the data folder, or restart with a larger --disk-mb"
@@ -34,24 +30,17 @@ func (b *Budget) Trash() int64 {
 	return b.trash
 }
 
-// SetFreeInodes says how many more files the file system would take.
-func (b *Budget) SetFreeInodes(n int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.freeInodes = n
-}
-
 // Shares is a Budget's Usage in more detail.
 type Shares struct {
 	Usage
 	// Trash is part of Kept.
-	Trash      int64
-	FreeInodes int64
+	Trash int64
+	FileRoom
 }
 
 // Shares reports those at one moment.
 func (b *Budget) Shares() Shares {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Shares{Usage: b.usage, Trash: b.trash, FreeInodes: b.freeInodes}
+	return Shares{Usage: b.usage, Trash: b.trash, FileRoom: b.fileRoom}
 }

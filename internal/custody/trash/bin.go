@@ -116,7 +116,7 @@ func (b *Bin) Add(f File, note Note, atBest Condition, rename func(to string) er
 		_ = b.writeNote(f, note) // SyncNotes tries again
 	}
 	b.index.put(Finding{File: f, Condition: min(atBest, note.Condition())})
-	b.queue.add(f)
+	b.queue.add(queued{File: f, whole: note.whole()})
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.added) < MaxNew {

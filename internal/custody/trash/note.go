@@ -3,11 +3,14 @@ package trash
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"regexp"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +30,8 @@ const (
 	// worth keeping without them.
 	maxUnwritten = 1 << 14
 )
+
+var errUnwritten = errors.New("the disk has not taken it")
 
 // A Condition is how good a file is. A trusted holder that has a Sound one replaces the others.
 // A Cleared one counts as one of the two only while there is no Sound one, and the rest never do.
@@ -90,14 +95,23 @@ func (n Note) CompareRoot(root object.Hash) (isGiven, isSame bool) {
 
 var partNote = regexp.MustCompile(`^name: (.*)\.part-\d{5,}-\d{11,}\n(version: \d+\nlength: )?`)
 
-// whole is the same for the parts of one version, and empty for any other file. If the notes don't
-// say which version that was, it is the same for all the parts of a name.
-func (n Note) whole() string {
+// A wholeID is the same for the parts of one version. If their notes don't say which version that
+// was, it is the same for all the parts of a name.
+type wholeID uint64
+
+const (
+	unread wholeID = iota
+	// alone is that of a file which is no part.
+	alone
+)
+
+func (n Note) whole() wholeID {
 	found := partNote.FindSubmatch(n)
 	if found == nil {
-		return ""
+		return alone
 	}
-	return string(found[1]) + "\n" + string(found[2])
+	sum := sha256.Sum256(slices.Concat(found[1], []byte("\n"), found[2]))
+	return wholeID(binary.BigEndian.Uint64(sum[:]))
 }
 
 // Note is empty if a file has none that can be read.
@@ -164,13 +178,29 @@ func (b *Bin) SyncNotes() {
 	var syncs errgroup.Group
 	syncs.SetLimit(maxNoteSyncs)
 	for _, f := range files {
-		syncs.Go(func() error {
-			note, err := b.disk.Edit(f.notePath())
-			if err != nil {
-				return err
-			}
-			return errors.Join(note.Sync(), note.Close())
-		})
+		syncs.Go(func() error { return b.syncNote(f) })
 	}
 	_ = syncs.Wait() // the scrub finds any that a power cut spoils
+}
+
+func (b *Bin) syncNote(f File) error {
+	note, err := b.disk.Edit(f.notePath())
+	if err != nil {
+		return err
+	}
+	return errors.Join(note.Sync(), note.Close())
+}
+
+// Sync makes the names and notes of an upload's files durable, for a box that will count on them.
+func (b *Bin) Sync(upload object.UploadID) error {
+	found, err := b.Find(upload)
+	for _, f := range found.Files {
+		b.mu.Lock()
+		isUnwritten := b.unwritten[f.File] != nil
+		b.mu.Unlock()
+		if failure := b.syncNote(f.File); isUnwritten || failure != nil && !errors.Is(failure, fs.ErrNotExist) {
+			return fmt.Errorf("sync the note of %s: %w", f.Path(), cmp.Or(failure, errUnwritten))
+		}
+	}
+	return errors.Join(err, b.disk.SyncDir(Dir))
 }

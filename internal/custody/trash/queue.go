@@ -26,20 +26,19 @@ type queue struct {
 
 type queued struct {
 	File
-	// isAlone is set once its note has shown that it is no part of a version.
-	isAlone bool
+	whole wholeID
 }
 
 func bySince(a, b queued) int { return cmp.Compare(a.SinceMs, b.SinceMs) }
 
 func (q *queue) needsRefill() bool { return q.isStale || !q.isWhole && len(q.oldest) < queueFiles/2 }
 
-func (q *queue) add(f File) {
+func (q *queue) add(f queued) {
 	place := sort.Search(len(q.oldest), func(i int) bool { return q.oldest[i].SinceMs > f.SinceMs })
 	if q.isWhole || place < len(q.oldest) {
-		q.oldest = slices.Insert(q.oldest, place, queued{File: f})
+		q.oldest = slices.Insert(q.oldest, place, f)
 	} else {
-		q.latest = append(q.latest, queued{File: f})
+		q.latest = append(q.latest, f)
 	}
 	if len(q.oldest) > queueFiles {
 		q.latest = append(q.latest, q.oldest[queueFiles])
@@ -138,13 +137,13 @@ func (b *Bin) Versions(yield func(Version) bool) {
 // versionsIn puts each version's files together, given files that are in order.
 func (b *Bin) versionsIn(files []queued) iter.Seq[[]File] {
 	return func(yield func([]File) bool) {
-		var parts map[string][]File // of the versions that were erased at one time
+		var parts map[wholeID][]File // of the versions that were erased at one time
 		for i := range files {
 			if i > 0 && files[i].SinceMs != files[i-1].SinceMs {
 				parts = nil
 			}
 			version := []File{files[i].File}
-			if whole := b.wholeOf(&files[i]); whole != "" {
+			if whole := b.wholeOf(&files[i]); whole != alone {
 				if parts == nil {
 					parts = b.partsAtStartOf(files[i:])
 				}
@@ -159,20 +158,19 @@ func (b *Bin) versionsIn(files []queued) iter.Seq[[]File] {
 }
 
 // partsAtStartOf finds the parts that were erased with the first of some files, by their versions.
-func (b *Bin) partsAtStartOf(files []queued) map[string][]File {
-	parts := map[string][]File{}
+func (b *Bin) partsAtStartOf(files []queued) map[wholeID][]File {
+	parts := map[wholeID][]File{}
 	for i := 0; i < len(files) && files[i].SinceMs == files[0].SinceMs; i++ {
-		if whole := b.wholeOf(&files[i]); whole != "" {
+		if whole := b.wholeOf(&files[i]); whole != alone {
 			parts[whole] = append(parts[whole], files[i].File)
 		}
 	}
 	return parts
 }
 
-func (b *Bin) wholeOf(e *queued) (whole string) {
-	if !e.isAlone {
-		whole = b.Note(e.File).whole()
-		e.isAlone = whole == ""
+func (b *Bin) wholeOf(e *queued) wholeID {
+	if e.whole == unread {
+		e.whole = b.Note(e.File).whole()
 	}
-	return whole
+	return e.whole
 }
