@@ -56,7 +56,7 @@ A limit: a version is seen to be too large only as it arrives, or among the olde
 ## What the model found
 
 `lab/trashmodel` found faults that the scripts had not. A note was not synced before a drain went by it. A start took what came just after it for what the trash had had. A first start counted unfinished uploads into the limit.
-And a part for which only the trash had room was recorded, and then found no trusted holder, where it should have had 507.
+A count of inodes that was a second old raised the limit by a whole sweep's notes. And a part for which only the trash had room was recorded, and then found no trusted holder, where it should have had 507.
 
 ## What is still lost
 

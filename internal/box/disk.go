@@ -67,9 +67,6 @@ func (b *box) fitBudget() {
 	if available, err := b.volume.Available(); err == nil {
 		b.diskFull.Store(!b.budget.Fit(available - b.ledger.Headroom()))
 	}
-	if room, err := b.volume.FileRoom(); err == nil {
-		b.budget.SetFileRoom(room)
-	}
 }
 
 // watchDisk keeps the budget fitted, and logs when the disk falls sick or recovers. It ends the box's run if the disk is emptied.

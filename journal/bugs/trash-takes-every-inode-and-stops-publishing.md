@@ -10,4 +10,4 @@
 
 **Test.** `lab/trashmodel`, in the seeds with few inodes.
 
-**Cost.** One more `statfs` a second.
+**Cost.** One more `statfs` a second on a trusted box.

@@ -201,8 +201,8 @@ func (m *model) complaintAtRest() error {
 			copies[f]++
 		}
 		share := m.shareBeside(h.readable)
-		// The file system's count of inodes is a second old, which may flatter it by one upload's.
-		allowed := space{bytes: max(share.bytes, min(max(m.mostBytes[b], m.mostShare(b, h)), 2*share.bytes)), inodes: share.inodes + mostFiles}
+		// A file may come between the file system's count of inodes and the box's own.
+		allowed := space{bytes: max(share.bytes, min(max(m.mostBytes[b], m.mostShare(b, h)), 2*share.bytes)), inodes: share.inodes + 2}
 		if !h.trash.asTrash().fitsIn(allowed) {
 			return fmt.Errorf("the trash of %s has %+v, and may have %+v", b.Box, h.trash.asTrash(), allowed)
 		}

@@ -18,7 +18,6 @@ import (
 	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
@@ -113,14 +112,9 @@ func (n *network) start(b *box, limit int64) {
 	n.must(err)
 	b.ledger = l
 	b.budget = store.NewBudget(limit)
-	b.budget.SetFileRoom(n.fileRoom(b))
-	parts := []func(context.Context) error{l.Run, func(ctx context.Context) error {
-		for sleep.For(ctx, time.Second) {
-			b.budget.SetFileRoom(n.fileRoom(b))
-		}
-		return nil
-	}}
-	cfg := core.Config{Net: net, Ledger: l, Disk: b.disk.Mount(), Budget: b.budget, IdleAfter: time.Hour, Log: log}
+	parts := []func(context.Context) error{l.Run}
+	disk := countedDisk{Disk: b.disk.Mount(), medium: b.disk, inodes: n.inodes}
+	cfg := core.Config{Net: net, Ledger: l, Disk: disk, Budget: b.budget, IdleAfter: time.Hour, Log: log}
 	b.Copies, err = core.Assemble(cfg, func(_ string, part func(context.Context) error) { parts = append(parts, part) })
 	n.must(err)
 	for _, part := range parts {
@@ -128,12 +122,19 @@ func (n *network) start(b *box, limit int64) {
 	}
 }
 
-func (n *network) fileRoom(b *box) store.FileRoom {
+// A countedDisk has so many inodes for the files of versions.
+type countedDisk struct {
+	store.Disk
+	medium *storetest.Disk
+	inodes int64
+}
+
+func (d countedDisk) FileRoom() (store.FileRoom, error) {
 	isOther := func(path string) bool {
 		return !slices.Contains([]string{"floor", "kept", "released"}, filepath.Dir(path))
 	}
-	files := slices.DeleteFunc(b.disk.Paths(), isOther)
-	return store.FileRoom{FreeInodes: n.inodes - int64(len(files)), PerFolder: store.AnyFiles}
+	files := slices.DeleteFunc(d.medium.Paths(), isOther)
+	return store.FileRoom{FreeInodes: d.inodes - int64(len(files)), PerFolder: store.AnyFiles}, nil
 }
 
 // stop cuts a box's power. Its folders keep their changes, as a journal's do.

@@ -59,12 +59,9 @@ func (k *TrustedHolder) Promote(rec object.Record, as store.Label, intent []byte
 }
 
 // moveToFloor leaves the files unlocked while the floor hashes and syncs this one, so that many
-// can share a sync. Both are charged for it meanwhile, so one of those charges is pending.
+// can share a sync. Both are charged for it meanwhile.
 func (s *Shelf) moveToFloor(floor *store.Floor, rec object.Record, as store.Label, intent []byte) error {
 	defer s.beginMove(rec.Upload)()
-	bytes := s.budget.Footprint(rec.Size)
-	s.budget.MarkPending(bytes)
-	defer s.budget.MarkPending(-bytes)
 	err := floor.TakeIn(s.pathOf(rec.Upload), as, rec, intent)
 	if err == nil {
 		s.remove(rec.Upload)

@@ -50,9 +50,7 @@ func (st *stage) reserve(size int64) {
 	if more <= 0 || st.err != nil {
 		return
 	}
-	st.shelf.budget.MarkPending(more)
 	if !st.shelf.budget.ReserveKept(more) {
-		st.shelf.budget.MarkPending(-more)
 		st.err = errNoRoom
 		return
 	}
@@ -122,7 +120,6 @@ func (st *stage) install(rec object.Record, place ledger.Place) error {
 	if err != nil {
 		return err
 	}
-	s.budget.MarkPending(-st.reserved)
 	st.reserved = 0
 	return s.count(c, move.Finish())
 }
@@ -205,7 +202,6 @@ func (s *Shelf) moveIn(rec object.Record, place ledger.Place, charged int64, ren
 // discard gives back whatever the stage still has. A file that the disk won't remove stays charged
 // until it does.
 func (st *stage) discard() {
-	defer st.shelf.budget.MarkPending(-st.reserved)
 	st.expect(-st.unwritten)
 	if st.out != nil {
 		st.out.Close() // whatever matters was synced

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
+	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/trash"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -34,9 +35,10 @@ type trashGrace struct {
 func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	k.membership() // which sets the room for demand copies
 	shares := k.shelf.budget.Shares()
-	room := custody.TrashRoom{Trash: k.shelf.trash.Size(), FolderInodes: shares.PerFolder}
+	files := store.FileRoomOf(k.shelf.disk)
+	room := custody.TrashRoom{Trash: k.shelf.trash.Size(), FolderInodes: files.PerFolder}
 	room.Readable = custody.Space{Bytes: shares.Floor + shares.Kept - shares.Trash, Inodes: int64(k.cfg.Floor.Count() + k.shelf.Count())}
-	present := custody.Space{Bytes: shares.Limit, Inodes: shares.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
+	present := custody.Space{Bytes: shares.Limit, Inodes: files.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
 	g := &k.trashGrace
 	if g.began.IsZero() {
 		g.began = time.Now()

@@ -37,9 +37,6 @@ type Budget struct {
 	demandRoom int64
 	// trash is the part of the kept bytes that a rule has erased.
 	trash int64
-	// pending is the part of the floor's and the kept bytes that is still on its way in.
-	pending  int64
-	fileRoom FileRoom
 	// shortSince is when the file system came to be too short even with no demand copy, or zero.
 	shortSince time.Time
 }
@@ -58,7 +55,6 @@ func NewBlockBudget(limitBytes, blockBytes int64) *Budget {
 		blockBytes: blockBytes,
 		usage:      Usage{Limit: limitBytes},
 		reclaim:    func(int64) {},
-		fileRoom:   FileRoom{FreeInodes: AnyFiles, PerFolder: AnyFiles},
 	}
 }
 

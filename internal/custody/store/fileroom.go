@@ -11,6 +11,19 @@ type FileRoom struct {
 	FreeInodes, PerFolder int64
 }
 
+// FileRoomOf gives a disk's at this moment. One that doesn't say takes any number, so that no file
+// is deleted on a guess.
+func FileRoomOf(disk Disk) FileRoom {
+	w := Watch(disk)
+	if counted, ok := w.Disk.(interface{ FileRoom() (FileRoom, error) }); ok {
+		room, err := look(w, ".", counted.FileRoom)
+		if err == nil {
+			return room
+		}
+	}
+	return FileRoom{FreeInodes: AnyFiles, PerFolder: AnyFiles}
+}
+
 // FileRoom asks the file system.
 func (d *Dir) FileRoom() (FileRoom, error) {
 	var s unix.Statfs_t
@@ -36,11 +49,4 @@ func fileRoomOf(s *unix.Statfs_t) FileRoom {
 		room.PerFolder = fanOut * fanOut * (unitBytes(s) / nameEntryBytes) / safePart
 	}
 	return room
-}
-
-// SetFileRoom notes what the file system has said.
-func (b *Budget) SetFileRoom(room FileRoom) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.fileRoom = room
 }

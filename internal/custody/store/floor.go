@@ -216,9 +216,6 @@ func (f *Floor) RemoveOne(upload object.UploadID) error { return f.giveUp(upload
 // place, if there is one.
 func (f *Floor) giveUp(upload object.UploadID, dispose func(file) error) error {
 	defer f.locks.lock(upload)()
-	bytes := f.Charge(upload)
-	f.budget.MarkPending(bytes)
-	defer f.budget.MarkPending(-bytes)
 	// Forget it first, so that a reader who finds the file gone doesn't take that for rot.
 	c := f.swap(upload, file{})
 	if !c.exists() {

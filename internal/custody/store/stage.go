@@ -45,7 +45,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		}
 	}()
 	size = f.budget.Footprint(size)
-	if err := f.budget.ReservePending(size); err != nil {
+	if err := f.budget.ReserveFloor(size); err != nil {
 		return nil, err
 	}
 	path := fmt.Sprintf("%s/%d", stagingDir, f.staged.Add(1))
@@ -57,7 +57,7 @@ func (f *Floor) Stage(size int64) (_ *Stage, err error) {
 		}
 	}
 	if err != nil {
-		f.budget.ReleasePending(size)
+		f.budget.ReleaseFloor(size)
 		return nil, f.writeFailed(err)
 	}
 	s := &Stage{floor: f, path: path, out: out, reserved: size}
@@ -114,7 +114,7 @@ func (s *Stage) WriteAt(p []byte, offset int64) (int, error) {
 		return 0, errStageEnded
 	}
 	if more := s.floor.budget.Footprint(offset+int64(len(p))) - s.reserved; more > 0 {
-		if err := s.floor.budget.ReservePending(more); err != nil {
+		if err := s.floor.budget.ReserveFloor(more); err != nil {
 			return 0, err
 		}
 		s.reserved += more
@@ -225,7 +225,6 @@ func (s *Stage) installLocked(c file, size int64, hashes object.ChunkHashes, roo
 	s.path = ""
 	s.reserved -= c.charged()
 	err = f.enter(c, move.Finish())
-	f.budget.MarkPending(-c.charged()) // only now that the hook has heard of the file
 	f.rememberHashes(c.upload, hashes, root)
 	return err
 }
@@ -273,7 +272,7 @@ func (s *Stage) endLocked() {
 	s.out = nil
 	s.expectLocked(-s.unwritten)
 	if s.path == "" {
-		s.floor.budget.ReleasePending(s.reserved)
+		s.floor.budget.ReleaseFloor(s.reserved)
 	} else {
 		s.floor.unstage(s.path, s.reserved)
 	}
@@ -282,7 +281,7 @@ func (s *Stage) endLocked() {
 // unstage removes a staged file. If the disk won't, its bytes stay reserved until Tidy can.
 func (f *Floor) unstage(path string, reserved int64) {
 	if err := f.disk.Remove(path); err == nil || errors.Is(err, fs.ErrNotExist) {
-		f.budget.ReleasePending(reserved)
+		f.budget.ReleaseFloor(reserved)
 	} else {
 		f.faults.note(err)
 		f.mu.Lock()

@@ -35,12 +35,11 @@ type Shares struct {
 	Usage
 	// Trash is part of Kept.
 	Trash int64
-	FileRoom
 }
 
 // Shares reports those at one moment.
 func (b *Budget) Shares() Shares {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Shares{Usage: b.usage, Trash: b.trash, FileRoom: b.fileRoom}
+	return Shares{Usage: b.usage, Trash: b.trash}
 }

@@ -118,7 +118,7 @@ func (s *Store) move(ctx context.Context, u *upload, staging api.Staging, part P
 	u.parts[part.Number] = part
 	s.mu.Unlock()
 	os.Remove(part.path)
-	s.budget.ReleasePending(part.Size)
+	s.budget.ReleaseFloor(part.Size)
 	return part.Saved, nil
 }
 

@@ -110,7 +110,7 @@ func (s *Store) loadPartLocked(notePath string) {
 	}
 	if part.isHere() {
 		file, err := os.Stat(path)
-		if err != nil || file.Size() != part.Size || s.budget.ReservePending(part.Size) != nil {
+		if err != nil || file.Size() != part.Size || s.budget.ReserveFloor(part.Size) != nil {
 			return
 		}
 	} else {

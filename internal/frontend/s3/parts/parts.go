@@ -37,8 +37,8 @@ const (
 
 // A Budget is the box's room for object bytes.
 type Budget interface {
-	ReservePending(bytes int64) error
-	ReleasePending(bytes int64)
+	ReserveFloor(bytes int64) error
+	ReleaseFloor(bytes int64)
 	Unwritten(bytes int64)
 }
 
@@ -369,7 +369,7 @@ func (s *Store) discard(part Part) {
 	os.Remove(part.notePath())
 	if part.isHere() {
 		os.Remove(part.path)
-		s.budget.ReleasePending(part.Size)
+		s.budget.ReleaseFloor(part.Size)
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *Store) receive(ctx context.Context, name object.Name, id string, part *
 	}
 	var noRoom error
 	if mayStay {
-		noRoom = s.budget.ReservePending(part.Size)
+		noRoom = s.budget.ReserveFloor(part.Size)
 		if noRoom == nil {
 			return s.keep(part, body)
 		}
