@@ -26,4 +26,6 @@ Two facts, in `ledger/follow/standing.go`, where there was a table of adverts:
 ## Wrong guesses
 
 - That the rule which re-asked a lapsing advert could simply go. With a stuck pull, a site's first box then had a sign only every 5 s, and its mates lapsed in 5 runs of 20. It now sends its parent a bare poll in each round, and they lapsed in none of 20.
+- That any bytes from a polled box were a sign. Site-mates send each other riders' chunks, so a late site that was cut off again held every read for 9 s, without end
+  (`riders-downloads-make-a-cut-off-site-hold-its-reads`, found by an independent tester). Bytes now count only in a pull from a box that has said it is ahead.
 - That looking beyond the site could be added to the glances. A site's second box then sent 12 polls into a cut in 30 s, where 7 are allowed. It takes the place of the glances that left the site.

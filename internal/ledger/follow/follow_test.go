@@ -84,7 +84,7 @@ func TestAPullAtABoxWithNoLeaseLastsWhileItsBytesKeepComing(t *testing.T) {
 			f := &Follower{net: trickle{until: began.Add(c.comeFor)}, replica: r}
 			source := roster.Member{Box: "steward", Trusted: true}
 			f.noteSign(sign{from: source, at: began, position: 100})
-			pull, cancel := f.withTimeToListen(t.Context(), source, poll{}, bulkTime)
+			pull, cancel := f.withTimeToListen(t.Context(), source, poll{offered: 100}, bulkTime)
 			defer cancel()
 			time.Sleep(c.lasts - bulkTime)
 			if !f.Standing().InTouch {
@@ -96,4 +96,22 @@ func TestAPullAtABoxWithNoLeaseLastsWhileItsBytesKeepComing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRidersBytesFromASiteMateDoNotKeepACutOffBoxInTouch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, err := replica.Open(t.TempDir(), replica.Progress{}, nil, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.Close()
+		f := &Follower{net: trickle{until: time.Now().Add(time.Hour)}, replica: r}
+		f.noteSign(sign{from: roster.Member{Box: "steward", Trusted: true}, at: time.Now(), position: 100})
+		_, cancel := f.withTimeToListen(t.Context(), roster.Member{Box: "mate", Trusted: true}, poll{Hold: true}, holdTime+answerTime)
+		defer cancel()
+		time.Sleep(touchLife)
+		if f.Standing().InTouch {
+			t.Error("it still waits for what it can't get")
+		}
+	})
 }

@@ -38,7 +38,7 @@ func (f *Follower) withTimeToListen(ctx context.Context, from roster.Member, p p
 	var look func()
 	look = func() {
 		if came := f.net.Arriving(from.Box); goesByBytes && came.After(began) && time.Since(began) < longestPull {
-			f.noteSign(sign{from: from, at: came, position: f.Standing().Lacks})
+			f.noteSign(sign{from: from, at: came, position: min(p.offered, f.Standing().Lacks)}) // the bytes may be a rider's, so only a pull's count
 			due = came.Add(max(timeout, bulkTime))
 		}
 		switch {
