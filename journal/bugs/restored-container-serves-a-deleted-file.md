@@ -6,7 +6,9 @@
 
 **Cause.** Within one boot the note in memory was relied on, without a look at whether it was there. A container has its host's boot, and its own `/dev/shm`.
 
-**Fix.** A copy is in doubt unless the note is there. The boot no longer comes into it.
+**Fix.** A copy is in doubt until it has reached its note, or with none until a leader confirms it. The boot no longer comes into it.
+
+**Attack.** The first version took the note's being there for enough. A restored box refused by it, rewrote its progress as its own, and served the file after a reboot (`restored-box-serves-a-deleted-file-after-a-later-reboot`). `TestACopyThatIsShortOfItsNoteStaysInDoubtOnceARebootHasEndedThat` has that.
 
 **Test.** `TestFilesThatArePutBackInANewContainerAreInDoubtThoughTheHostHasNotRebooted`.
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -21,10 +22,11 @@ const (
 type birth struct {
 	// unixNs is zero where the file system keeps no such time.
 	unixNs int64
-	// isCopy is set until a leader confirms the replica.
+	// isCopy is set until a leader confirms the replica, or that has all that the note says.
 	isCopy atomic.Bool
 	// changedUnixNs is what the file's changeRecord says.
 	changedUnixNs atomic.Int64
+	addingTail    sync.Once
 }
 
 // A birthRecord is a birth as the progress file stores it.
@@ -39,19 +41,28 @@ type birthRecord struct {
 // A changeRecord is when the box last wrote the progress file, by the file system's clock.
 type changeRecord struct{ UnixNs int64 }
 
-// fileTimes are zero where they are unknown.
-type fileTimes struct{ bornUnixNs, changedUnixNs int64 }
+// A filePast is what the file system says of a file. Its times are zero where they are unknown.
+type filePast struct {
+	bornUnixNs, changedUnixNs, modifiedUnixNs int64
+	// hasTail is set while the file has the room that addTail gave it. A program that copies over a file truncates it, which frees that.
+	hasTail bool
+}
+
+// wasOverwrittenAfter tells another program's write from a change of owner or mode. `cp -a` puts the time
+// of modification back, and then only the tail shows it.
+func (p filePast) wasOverwrittenAfter(own changeRecord) bool {
+	isLater := func(unixNs int64) bool { return own.UnixNs != 0 && time.Duration(unixNs-own.UnixNs) > changeSlack }
+	return isLater(p.changedUnixNs) && (isLater(p.modifiedUnixNs) || !p.hasTail)
+}
 
 // open compares a file with the records in its data, of which afterProgress begins with the birthRecord.
-// A note in memory is exact, so while there is one a file that was only moved is not put in doubt.
-func (b *birth) open(file *os.File, data, afterProgress []byte, hasNote bool) {
-	times := timesOf(file)
-	b.unixNs = times.bornUnixNs
+func (b *birth) open(file *os.File, data, afterProgress []byte) {
+	past := pastOf(file)
+	b.unixNs = past.bornUnixNs
 	was, _, _ := cutChecked[birthRecord](afterProgress)
 	written, _, _ := cutChecked[changeRecord](data[min(changeOffset, len(data)):])
 	isAnotherFile := was.UnixNs != 0 && b.unixNs != 0 && was.UnixNs != b.unixNs
-	wasOverwritten := written.UnixNs != 0 && time.Duration(times.changedUnixNs-written.UnixNs) > changeSlack
-	b.isCopy.Store(was.Tag == b.record().Tag && (was.IsCopy || (isAnotherFile || wasOverwritten) && !hasNote))
+	b.isCopy.Store(was.Tag == b.record().Tag && (was.IsCopy || isAnotherFile || past.wasOverwrittenAfter(written)))
 	b.changedUnixNs.Store(written.UnixNs)
 }
 
@@ -68,7 +79,8 @@ func (f *progressFile) writeAt(data []byte, offset int64) error {
 	if _, err := f.file.WriteAt(data, offset); err != nil {
 		return err
 	}
-	f.birth.changedUnixNs.Store(timesOf(f.file).changedUnixNs)
+	f.birth.addingTail.Do(func() { addTail(f.file) })
+	f.birth.changedUnixNs.Store(pastOf(f.file).changedUnixNs)
 	_, err := f.file.WriteAt(f.birth.encodedChange(), changeOffset)
 	return err
 }

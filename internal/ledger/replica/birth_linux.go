@@ -7,16 +7,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// timesOf says when a file was made and last changed. An inode's number would not do for the first,
+const (
+	// A file's tail is room that is set aside far beyond its end, and is more than a file system rounds its size up by.
+	tailOffset = 1 << 20
+	tailBytes  = 64 << 10
+	// statBlockBytes is the unit of a file's count of blocks.
+	statBlockBytes = 512
+)
+
+// pastOf says when a file was made and last changed. An inode's number would not do for the first,
 // since some file systems change those at each mount.
-func timesOf(file *os.File) (times fileTimes) {
+func pastOf(file *os.File) (past filePast) {
 	var x unix.Statx_t
-	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME|unix.STATX_CTIME, &x) != nil {
-		return times
+	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &x) != nil {
+		return past
 	}
+	unixNs := func(t unix.StatxTimestamp) int64 { return time.Unix(t.Sec, int64(t.Nsec)).UnixNano() }
 	if x.Mask&unix.STATX_BTIME != 0 {
-		times.bornUnixNs = time.Unix(x.Btime.Sec, int64(x.Btime.Nsec)).UnixNano()
+		past.bornUnixNs = unixNs(x.Btime)
 	}
-	times.changedUnixNs = time.Unix(x.Ctime.Sec, int64(x.Ctime.Nsec)).UnixNano()
-	return times
+	past.changedUnixNs = unixNs(x.Ctime)
+	past.modifiedUnixNs = unixNs(x.Mtime)
+	past.hasTail = x.Blocks*statBlockBytes >= tailBytes
+	return past
+}
+
+// addTail may fail, as on a file system that can't set room aside. A change of the file's owner then passes for a copy.
+func addTail(file *os.File) {
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, tailOffset, tailBytes)
 }

@@ -4,5 +4,7 @@ package replica
 
 import "os"
 
-// timesOf gives zeros, which mean that the times are unknown.
-func timesOf(*os.File) fileTimes { return fileTimes{} }
+// pastOf gives zeros, which mean that nothing is known.
+func pastOf(*os.File) filePast { return filePast{} }
+
+func addTail(*os.File) {}

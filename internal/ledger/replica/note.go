@@ -21,20 +21,14 @@ type notedProgress struct {
 	Position object.Version
 }
 
-// readNote gives zero unless there is a note of the ledger that has some origin.
-func readNote(path string, origin uint64) object.Version {
-	data, _ := os.ReadFile(path)
-	if noted, _, _ := cutChecked[notedProgress](data); noted.Origin != 0 && noted.Origin == origin {
-		return noted.Position
-	}
-	return 0
-}
-
 func (n *progressNote) open(path string, origin uint64) {
 	if path == "" {
 		return
 	}
-	n.found.Store(uint64(readNote(path, origin)))
+	data, _ := os.ReadFile(path)
+	if noted, _, _ := cutChecked[notedProgress](data); noted.Origin != 0 && noted.Origin == origin {
+		n.found.Store(uint64(noted.Position))
+	}
 	n.file, _ = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 }
 
@@ -51,7 +45,7 @@ func (n *progressNote) close() {
 }
 
 // Noted is how far this box had got earlier in this boot of its machine, or the highest position if
-// its progress is a copy, which may be of any age. It is zero once a leader has confirmed the
+// its progress is a copy, which may be of any age, and no note says better. It is zero once a leader has confirmed the
 // replica: if that has less, the whole ledger has gone back, and there is nothing to wait for.
 func (r *Replica) Noted() object.Version {
 	isCopy := &r.progress.birth.isCopy
@@ -59,8 +53,13 @@ func (r *Replica) Noted() object.Version {
 		r.note.found.Store(0)
 		isCopy.Store(false)
 	}
-	if isCopy.Load() {
+	noted := object.Version(r.note.found.Load())
+	switch {
+	case !isCopy.Load():
+	case noted == 0:
 		return math.MaxUint64
+	case r.Position() >= noted:
+		isCopy.Store(false)
 	}
-	return object.Version(r.note.found.Load())
+	return noted
 }

@@ -86,7 +86,7 @@ func openProgress(p Progress, origin uint64) (*progressFile, error) {
 	f.record.reach(f.carriedAtStart.Head.Position)
 	file, unwritable := os.OpenFile(p.Path, os.O_WRONLY|os.O_CREATE, 0o600)
 	f.file = file
-	f.birth.open(file, data, rest, readNote(p.Note, f.record.Origin) != 0)
+	f.birth.open(file, data, rest)
 	if !intact && unwritable == nil {
 		unwritable = durable.SyncDir(filepath.Dir(p.Path))
 	}

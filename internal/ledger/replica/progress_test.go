@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -69,7 +70,7 @@ func copiedAt3(t *testing.T) (original, copied string) {
 	copied = t.TempDir()
 	r := bootIn(t, original, "first")
 	commitUpTo(t, r, 3)
-	if timesOf(r.progress.file).bornUnixNs == 0 {
+	if pastOf(r.progress.file).bornUnixNs == 0 {
 		t.Skip("this file system keeps no times of birth")
 	}
 	must(t, r.Close())
@@ -87,18 +88,36 @@ func TestFilesThatArePutBackInANewContainerAreInDoubtThoughTheHostHasNotRebooted
 	}
 }
 
-func TestProgressThatIsOverwrittenInPlaceIsInDoubtAfterAReboot(t *testing.T) {
+func TestProgressThatIsOverwrittenInPlaceIsInDoubtAfterARebootAndOneThatChangesOwnerIsNot(t *testing.T) {
 	t.Parallel()
-	dir, backup := copiedAt3(t)
-	untouched, _ := copiedAt3(t)
+	overwrite := func(path string) error {
+		data, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, data, 0o600))
+	}
+	changes := []struct {
+		name      string
+		make      func(path string) error
+		isInDoubt bool
+		dir       string
+	}{
+		{name: "nothing", make: func(string) error { return nil }},
+		{name: "chown", make: func(path string) error { return os.Chown(path, os.Getuid(), os.Getgid()) }},
+		{name: "cp", make: overwrite, isInDoubt: true},
+		{name: "cp -a", isInDoubt: true, make: func(path string) error {
+			was, err := os.Stat(path)
+			must(t, err)
+			return errors.Join(overwrite(path), os.Chtimes(path, was.ModTime(), was.ModTime()))
+		}},
+	}
+	for i := range changes {
+		changes[i].dir, _ = copiedAt3(t)
+	}
 	time.Sleep(changeSlack + 100*time.Millisecond)
-	data, err := os.ReadFile(filepath.Join(backup, "progress"))
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, "progress"), data, 0o600))
-	for dir, isInDoubt := range map[string]bool{dir: true, untouched: false} {
-		r := bootIn(t, dir, "second")
-		if r.Noted() > r.Position() != isInDoubt {
-			t.Errorf("at position %d it waits for %d", r.Position(), r.Noted())
+	for _, c := range changes {
+		must(t, c.make(filepath.Join(c.dir, "progress")))
+		r := bootIn(t, c.dir, "second")
+		if r.Noted() > r.Position() != c.isInDoubt {
+			t.Errorf("after %s, it is at position %d and waits for %d", c.name, r.Position(), r.Noted())
 		}
 		must(t, r.Close())
 	}
@@ -132,6 +151,21 @@ func TestNeitherARebootNorAMoveWithinOneBootPutsAReplicaInDoubt(t *testing.T) {
 		r := bootIn(t, dir, boot)
 		if r.Noted() > r.Position() {
 			t.Errorf("in the %s boot it waits for position %d", boot, r.Noted())
+		}
+		must(t, r.Close())
+	}
+}
+
+func TestACopyThatIsShortOfItsNoteStaysInDoubtOnceARebootHasEndedThat(t *testing.T) {
+	original, copied := copiedAt3(t)
+	r := bootIn(t, original, "first")
+	commitUpTo(t, r, 9)
+	must(t, r.Close())
+	for _, boot := range []string{"first", "second"} {
+		r = bootIn(t, copied, boot)
+		commitUpTo(t, r, r.Position()+1)
+		if r.Noted() <= r.Position() {
+			t.Errorf("in the %s boot it would answer from position %d", boot, r.Position())
 		}
 		must(t, r.Close())
 	}
