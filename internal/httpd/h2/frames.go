@@ -73,6 +73,9 @@ func (c *conn) applyLocked(frame http2.Frame) error {
 		return c.receiveLocked(f)
 	case *http2.WindowUpdateFrame:
 		return c.widenLocked(f)
+	case *http2.PingFrame:
+		c.takePingLocked(f)
+		return nil
 	case *http2.RSTStreamFrame:
 		c.budget.spend(streamCost)
 		c.forgetBodyLocked(f.StreamID)
@@ -88,10 +91,6 @@ func (c *conn) applyLocked(frame http2.Frame) error {
 		return c.continueBlockLocked(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.SettingsFrame:
 		return c.settleLocked(f)
-	case *http2.PingFrame:
-		if !f.IsAck() {
-			c.appendFrameLocked(http2.FramePing, http2.FlagPingAck, 0, f.Data[:])
-		}
 	case *http2.PriorityFrame:
 		if f.StreamDep == f.StreamID {
 			return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeProtocol}

@@ -93,6 +93,7 @@ type conn struct {
 	// unwanted are the streams that have been answered, and whose bodies are dropped as they come.
 	unwanted []uint32
 	budget   budget
+	pings    pings
 	turns
 	output
 }

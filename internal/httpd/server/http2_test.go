@@ -18,6 +18,8 @@ import (
 const (
 	headersFrame  = 1
 	resetFrame    = 3
+	pingFrame     = 6
+	pingAnswer    = 1
 	settingsFrame = 4
 	openRequest   = 4 // END_HEADERS
 	wholeRequest  = 5 // END_STREAM and END_HEADERS
@@ -34,6 +36,8 @@ type hoarder struct {
 	port    *connlimit.Limiter
 	conn    net.Conn
 	streams byte
+	// lastPayload is that of the last frame that was read.
+	lastPayload string
 }
 
 func hoard(t *testing.T, h http.HandlerFunc) *hoarder { return hoardFor(t, time.Hour, h) }
@@ -75,7 +79,12 @@ func (c *hoarder) await(kind byte) {
 		if err != nil {
 			c.t.Fatal(err)
 		}
-		io.CopyN(io.Discard, c.conn, int64(head[1])<<8|int64(head[2]))
+		payload := make([]byte, int(head[1])<<8|int(head[2]))
+		io.ReadFull(c.conn, payload)
+		if head[3] == pingFrame && kind != pingFrame {
+			c.send(pingFrame, pingAnswer, 0, string(payload))
+		}
+		c.lastPayload = string(payload)
 	}
 }
 

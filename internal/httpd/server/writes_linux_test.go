@@ -364,7 +364,33 @@ func TestAStreamWhoseClientHasLeftDoesNotUndoALaterOneThatWasAnswered(t *testing
 			client.await(headersFrame)
 			c.then(client.conn)
 			close(b.letGo)
+			if kind == "waiting" {
+				client.await(headersFrame)
+			}
 			b.expect(2, c.want...)
+		})
+	}
+}
+
+// On a thin uplink a reset lies in the client's own socket, behind an upload's bytes.
+func TestAStreamWhoseResetHasYetToLeaveItsClientUndoesNoLaterWrite(t *testing.T) {
+	for kind, then := range map[string]func(*hoarder){
+		"late": func(client *hoarder) {
+			client.await(pingFrame)
+			client.send(resetFrame, 0, 1, "\x00\x00\x00\x08")
+			client.send(pingFrame, pingAnswer, 0, client.lastPayload)
+		},
+		"silent": func(*hoarder) {},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			b, client := newOneNameInHTTP2(t)
+			client.open(wholeRequest, "\x02\x03PUT\x87\x04\x07/1?slow")
+			<-b.slowed
+			b.commitElsewhere(2)
+			close(b.letGo)
+			then(client)
+			b.expect(1, 2)
 		})
 	}
 }
