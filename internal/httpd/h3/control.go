@@ -63,7 +63,7 @@ func (c *conn) echoes(request context.Context) bool {
 	probe, err := c.quic.OpenUniStreamSync(ctx)
 	if err == nil {
 		defer probe.CancelWrite(quic.StreamErrorCode(codeNoError))
-		err = probe.TryWriteAll([]byte{reservedStream})
+		_, err = probe.Write([]byte{reservedStream}) // which is buffered, and sent once downloads leave room in the client's window
 	}
 	if err == nil {
 		select {
