@@ -30,6 +30,7 @@ type attempt struct {
 // attempt runs a call once, and commits nothing.
 func (f *files) attempt(ctx context.Context, v *version, c *call) attempt {
 	run := guest.Run{Env: c.Env, Stdin: c.Stdin, HasPowers: f.powers != nil}
+	run.ClockError = time.Duration(time.Now().UnixNano() - f.services.Catalog.Now().UnixNano())
 	if f.powers != nil {
 		run.Writable = f.powers.Writable
 	}
@@ -86,7 +87,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 			if conflict.Elsewhere {
 				s.prepareArbiter(h)
 			}
-			a.err = whyNotAgain(ctx, runs, f.hasSent)
+			a.err = whyNotAgain(ctx, runs, c.hasSent)
 			if a.err == nil {
 				continue
 			}
@@ -95,7 +96,7 @@ func (s *Services) transact(ctx context.Context, h *hosted, v *version, c *call,
 		if a.err == nil || !t.IsRetry() {
 			return a, nil
 		}
-		if f.hasSent {
+		if c.hasSent {
 			a.err = errRanBesideRetry
 			return a, nil
 		}
@@ -107,7 +108,7 @@ func whyNotAgain(ctx context.Context, runs int, hasSent bool) error {
 	deadline, _ := ctx.Deadline()
 	switch {
 	case hasSent:
-		return object.Refuse(object.Conflict, "what the service read has changed, so nothing was written; it was not run again, since it had sent a request that may have had an effect")
+		return object.Refuse(object.Conflict, "what it read had changed, so nothing was written, and it was not run again")
 	case runs >= maxRuns || time.Until(deadline) < leastRunTime && runs > 1 || ctx.Err() != nil:
 		return object.Refuse(object.Conflict, "what the service read kept changing, so nothing was written; try again")
 	}
@@ -122,7 +123,7 @@ func (a attempt) settle(ctx context.Context) error {
 	}
 	if a.err != nil {
 		conflict, isConflict := errors.AsType[*transact.Conflict](f.transaction.Verify(ctx))
-		if isConflict && !f.hasSent && object.AsRefusal(a.err).Reason != object.ServiceTimedOut {
+		if isConflict && !f.call.hasSent && object.AsRefusal(a.err).Reason != object.ServiceTimedOut {
 			return conflict
 		}
 		return a.err

@@ -102,13 +102,13 @@ func (s *Services) callerOf(c *call) transact.Caller {
 	return transact.Caller{Token: c.Right.Token, Route: c.Route, Permit: func() error { return s.permit(c) }, Client: c.Client, Look: s.lookAtClient}
 }
 
-// permit refuses a call whose token has been revoked, or whose route no longer holds.
+// permit refuses a call whose token has ended, or which has sent nothing and could no longer come as it did.
 // A box that describes no client names no token either.
 func (s *Services) permit(c *call) error {
-	if c.Client == nil {
+	if c.Client == nil || c.hasSent && c.Right.Token == "" {
 		return nil
 	}
-	if !s.holds(c.Route) {
+	if !c.hasSent && !s.holds(c.Route) {
 		return object.ErrRouteChanged
 	}
 	return s.Gate.CheckToken(c.Name, c.Right)

@@ -54,9 +54,8 @@ type files struct {
 	// powers are the bucket's. transaction is nil unless those include writing.
 	powers      *object.Powers
 	transaction *transact.Call
-	// secrets are the values that the run has been given. hasSent is set once it has made a request that may have had an effect.
+	// secrets are the values that the run has been given.
 	secrets []string
-	hasSent bool
 	// unread are the files of the last writable listing that follow those opened. The first fetchedAhead are on their way.
 	unread          []object.Name
 	fetchedAhead    int

@@ -79,6 +79,8 @@ type call struct {
 	SiteURI []byte `cbor:"181,keyasint,omitempty"`
 	// Route is what the client's box took the host name for. It is tested as Right is.
 	Route object.Route `cbor:"182,keyasint,omitzero"`
+	// hasSent is set at the box that runs the call, once it has made a request that may have had an effect.
+	hasSent bool
 }
 
 // isOutdatedBy reports whether a module is of a later release than the rule that led to the call.
@@ -118,6 +120,8 @@ type result struct {
 	Age   time.Duration `cbor:"163,keyasint,omitempty"`
 	// LaterRelease goes with the refusal of a call that an earlier one's rule has led to.
 	LaterRelease object.Version `cbor:"180,keyasint,omitempty"`
+	// HasSent is set if the service made a request that may have had an effect.
+	HasSent bool `cbor:"230,keyasint,omitempty"`
 }
 
 func (r result) refused(err error) result {
@@ -144,6 +148,9 @@ func (s *Services) dispatch(ctx context.Context, c call) (last result, _ api.Sou
 		}
 	}()
 	self := s.Net.Self()
+	if self.Trusted && s.isRetry(&c) { // which needs no host, and may have no service
+		return s.replay(ctx, &c), api.FromBox
+	}
 	mayAnswer := func() bool { return s.mayRun(c.Name) && (self.Trusted || !s.isRetry(&c)) }
 	var avoid []roster.Box
 	fitsMessage := len(c.Env)+len(c.Stdin) <= maxForwardedBytes
@@ -406,7 +413,7 @@ func (s *Services) serveForwarded(ctx context.Context, from roster.Member, c cal
 	if len(r.Stdout) > pieceBytes {
 		rest, err := s.long.keep(from.Box, r.Stdout)
 		if err != nil {
-			return r.refused(err), nil
+			return r.refused(r.withheld(err)), nil
 		}
 		r.Stdout = r.Stdout[:pieceBytes]
 		r.Rest = &rest

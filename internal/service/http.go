@@ -69,12 +69,25 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err != nil {
 		return err
 	}
-	if s.powersOf(name).IsWritable(name.Key()) {
-		return errWritable
+	routing := api.RoutingOf(r.Context())
+	receipts := receiptsOf(name, routing.URI, strings.Join(r.Header.Values(api.HeaderIdempotencyKey), ", "))
+	guarded := name
+	if routing.HasNoRule || s.powersOf(name).IsWritable(name.Key()) {
+		err := s.unlessRetry(receipts, errWritable)
+		if err == errWritable && routing.HasNoRule {
+			routing.IsOutdated = true
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if !s.Catalog.Bucket(name.Bucket()).Private {
+			guarded = api.UnknownService(name.Bucket()) // the first answer is no file of the writable prefix
+		}
 	}
 	proof := api.Proof{RawQuery: r.URL.RawQuery, Authorization: r.Header.Get("Authorization")}
 	admit := func() error {
-		return cmp.Or(api.ConfirmHost(r.Context(), s.Catalog, r.Host, name.Bucket()), s.Gate.AdmitOnceHeard(r.Context(), name, proof))
+		return cmp.Or(api.ConfirmHost(r.Context(), s.Catalog, r.Host, name.Bucket()), s.Gate.AdmitOnceHeard(r.Context(), guarded, proof))
 	}
 	if err := admit(); err != nil {
 		return err
@@ -87,7 +100,6 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 		}
 		jar.Confirmed(position)
 	}
-	routing := api.RoutingOf(r.Context())
 	c := call{Name: name, Seen: jar.SeenText(), Anchors: jar.Anchors(), Lost: jar.Lost(name), Release: routing.Release, SiteURI: []byte(routing.URI)}
 	c.Route = routing.RouteOf(s.Catalog, r.Host, name.Bucket())
 	c.MinVersion, err = reply.MinVersion(r.Header.Get(reply.HeaderMinVersion))
@@ -123,7 +135,10 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	if err := admit(); err != nil {
 		return err
 	}
-	if err != nil && !s.isRetry(&c) {
+	if err != nil {
+		err = s.unlessRetry(receipts, err)
+	}
+	if err != nil {
 		jar.Shown.Note(name, object.AsRefusal(err).Version)
 		s.setCookies(w, name, &jar, nil)
 		return err
@@ -153,15 +168,15 @@ func (s *Services) serveCall(w http.ResponseWriter, r *http.Request, path string
 	// Another box may have read what is newer than all that this one knows. The client's
 	// right is judged last, and by a catalogue that is at least as new as the answer.
 	if result.Private && s.Catalog.Await(ctx, result.AsOf) != nil {
-		return errBehindHost
+		return result.withheld(errBehindHost)
 	}
 	// Nor does a newer module than this box knows of go with its own idea of the host name.
-	if result.Version > newest.Record.Version && (s.Catalog.Await(ctx, result.Version) != nil || !s.holds(c.Route)) {
-		return errBehindHost
+	if result.Version > newest.Record.Version && (s.Catalog.Await(ctx, result.Version) != nil || !result.HasSent && !s.holds(c.Route)) {
+		return result.withheld(errBehindHost)
 	}
 	err = admit()
 	if err != nil && result.mayHaveHadEffect() && (c.KnowsPowers || s.powersOf(name) != nil) {
-		return errRightEnded
+		return result.withheld(errRightEnded)
 	}
 	if err != nil {
 		return err
@@ -183,7 +198,7 @@ func (s *Services) handBack(ctx context.Context, r *http.Request, body []byte, r
 // The version need not exist, and taking in megabytes for such calls would leave no time for others. A retry may be answered without it.
 func (s *Services) awaitBeforeBody(w http.ResponseWriter, r *http.Request, q api.Query) error {
 	position := s.Catalog.Position()
-	if r.ContentLength == 0 || q.MinVersion <= position || r.Header.Get("Idempotency-Key") != "" {
+	if r.ContentLength == 0 || q.MinVersion <= position || r.Header.Get(api.HeaderIdempotencyKey) != "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(api.ClientOf(r.Context()).Kept(), callTimeout)

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type network struct {
 	t     *testing.T
 	world *peertest.World
 	boxes map[roster.Box]*service.Services
+	// dateAhead is how far the network's date is ahead of the machine's clock.
+	dateAhead atomic.Int64
 
 	mu        sync.Mutex
 	records   []object.Record // a version is its place here, from 1
@@ -232,7 +235,7 @@ func (v view) SetIf(ctx context.Context, key string, value []byte, _ string, _ [
 
 func (view) Date() (time.Time, bool) { return time.Now(), true }
 
-func (view) Now() time.Time { return time.Now() }
+func (v view) Now() time.Time { return time.Now().Add(time.Duration(v.dateAhead.Load())) }
 
 func (view) Latest() time.Time { return time.Now() }
 

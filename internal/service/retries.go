@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"harborline.example/tidewater/internal/auth/private"
@@ -22,19 +21,22 @@ const (
 var errRanBesideRetry = object.Refuse(object.NotNow,
 	"another call with this Idempotency-Key took effect while this one ran, and both may have sent their requests; try again for its answer")
 
-// receipts are the IDs that a call's Idempotency-Key has: one at its service, and one at the site's
+// receiptsOf gives the IDs that a call's Idempotency-Key has: one at its service, and one at the site's
 // path that led there, if any, because a deploy may lead that path to another service.
-func (c *call) receipts() []object.ReceiptID {
-	key := c.variable(keyVariable)
+func receiptsOf(service object.Name, siteURI, key string) []object.ReceiptID {
 	if key == "" {
 		return nil
 	}
-	ids := []object.ReceiptID{transact.ReceiptOf(c.Name, key)}
-	if len(c.SiteURI) > 0 {
-		path, _, _ := strings.Cut(string(c.SiteURI), "?")
-		ids = append(ids, transact.ReceiptAtPath(c.Name.Bucket(), path, key))
+	ids := []object.ReceiptID{transact.ReceiptOf(service, key)}
+	if siteURI != "" {
+		path, _, _ := strings.Cut(siteURI, "?")
+		ids = append(ids, transact.ReceiptAtPath(service.Bucket(), path, key))
 	}
 	return ids
+}
+
+func (c *call) receipts() []object.ReceiptID {
+	return receiptsOf(c.Name, string(c.SiteURI), c.variable(keyVariable))
 }
 
 // idempotencyKey is nil if the request has none.
@@ -66,11 +68,18 @@ func (c *call) hashRequest(uri string, body object.Hash) object.Hash {
 
 // isRetry reports whether this box knows that a call with the same key has taken effect, whatever
 // has become of the service and its bucket since.
-func (s *Services) isRetry(c *call) bool {
-	return slices.ContainsFunc(c.receipts(), func(id object.ReceiptID) bool {
-		_, found := s.Catalog.Receipt(id)
-		return found
-	})
+func (s *Services) isRetry(c *call) bool { return transact.HasAny(s.Catalog, c.receipts()) }
+
+// unlessRetry passes on the refusal of a call that has no service to run, unless an earlier try has taken effect, or has sent a request and still may.
+func (s *Services) unlessRetry(receipts []object.ReceiptID, refusal error) error {
+	isSending := transact.IsSending(s.Catalog, receipts) // first, since the entry that ends it may be the effect
+	switch {
+	case transact.HasAny(s.Catalog, receipts):
+		return nil
+	case isSending:
+		return transact.ErrStillRunning
+	}
+	return refusal
 }
 
 // replay gives a retry the first answer, which only a trusted box can unseal.

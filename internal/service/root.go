@@ -96,7 +96,6 @@ func (f *files) fetch(ctx context.Context, text []byte) guest.FileAnswer {
 	}
 	if f.refusal == nil && !isSafe(request.Method) {
 		f.refusal = f.prepareToSend(ctx)
-		f.hasSent = f.hasSent || f.refusal == nil
 	}
 	if f.refusal != nil {
 		return guest.FileAnswer{Failed: true}
@@ -113,12 +112,16 @@ func (f *files) prepareToSend(ctx context.Context) error {
 			return err
 		}
 	}
-	return f.checkRight()
+	if err := f.checkRight(); err != nil {
+		return err
+	}
+	f.noteSent()
+	return nil
 }
 
-// checkRight comes before each effect. A link need only last until the first, or an order might be paid for and not saved.
+// checkRight comes before each effect. A link need only last until the first.
 func (f *files) checkRight() error {
-	if err := f.services.permit(f.call); err != nil || f.hasSent {
+	if err := f.services.permit(f.call); err != nil || f.call.hasSent {
 		return err
 	}
 	return f.services.Gate.CheckExpiry(f.call.Right)

@@ -147,7 +147,12 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 	if errors.Is(a.err, sandbox.ErrBusy) {
 		return r.refused(a.err)
 	}
+	if a.err != nil && c.hasSent && a.err != errRanBesideRetry {
+		s.Log.Warn("a service's call failed after it had sent a request", "name", c.Name, "err", a.err)
+		a.err = afterSending(a.err)
+	}
 	r = s.conclude(h, v, a)
+	r.HasSent = c.hasSent
 	r.Stale = r.Stale || stale
 	if c.Distances != nil {
 		s.mu.Lock()

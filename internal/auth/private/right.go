@@ -29,14 +29,14 @@ func (g *Gate) RightOf(name object.Name, p api.Proof) Right {
 	return Right{Token: grant.ID, ExpiresUnixMs: grant.ExpiresUnixMs}
 }
 
-// CheckToken refuses a right whose token has been revoked, or none at all if the name has become private.
+// CheckToken refuses a right whose token has been revoked or has expired, or none at all if the name has become private.
 func (g *Gate) CheckToken(name object.Name, r Right) error {
 	isShownPrivate, revoked := g.shown(name)
 	switch {
 	case r.Token == "" && (isShownPrivate || g.IsPrivate(name)):
 		return object.Refuse(object.Unauthenticated, "bucket %s has become private", name.Bucket())
-	case r.Token != "" && (slices.Contains(revoked, r.Token) || g.cfg.Keyring.Revoked(r.Token)):
-		return object.Refuse(object.Unauthenticated, "token %s was revoked", r.Token)
+	case r.Token != "" && (slices.Contains(revoked, r.Token) || g.cfg.Keyring.HasEnded(r.Token)):
+		return object.Refuse(object.Unauthenticated, "token %s was revoked, or has expired", r.Token)
 	}
 	return nil
 }

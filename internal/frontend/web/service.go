@@ -77,6 +77,23 @@ func (fe *Frontend) callByRule(w http.ResponseWriter, r *http.Request, path stri
 	return true
 }
 
+// replayAtPath gives the retry of a call its first answer, though the site's rules no longer lead its path to a service.
+func (fe *Frontend) replayAtPath(w http.ResponseWriter, r *http.Request, path string) (isAnswered bool) {
+	isRead := isGetOrHead(r.Method) && !strings.HasPrefix(path, "-/")
+	if first(r.Header, api.HeaderIdempotencyKey) == "" || fe.cfg.Services == nil || !isRead && !mayBeCall(r, path) {
+		return false
+	}
+	at := fe.siteAt(r.Host)
+	if _, hasRule := calledBy(&at, r); at.Bucket == "" || isRead && hasRule {
+		return false
+	}
+	routing := &api.Routing{URI: r.URL.RequestURI(), HasNoRule: true}
+	call := r.WithContext(api.WithRouting(r.Context(), routing))
+	call.URL = &url.URL{Path: "/-/run/" + string(api.UnknownService(at.Bucket)), RawQuery: r.URL.RawQuery}
+	fe.cfg.Services.ServeHTTP(w, call)
+	return !routing.IsOutdated
+}
+
 // readOrCall resolves a path, and answers with what that leads to. It begins again if a service turns out to be of a later release than its rule.
 func (fe *Frontend) readOrCall(w http.ResponseWriter, r *http.Request, path string) error {
 	for range api.MaxResolutions {
@@ -101,17 +118,10 @@ func (fe *Frontend) readOrCall(w http.ResponseWriter, r *http.Request, path stri
 
 // call hands a request to the service that a site's rules lead it to, and reports whether there is one.
 func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *resolve.Site, routing *api.Routing) bool {
-	if at.Rules() == nil || fe.cfg.Services == nil {
+	target, isCall := calledBy(at, r)
+	if !isCall || fe.cfg.Services == nil {
 		return false
 	}
-	route := at.Rules().RouteAsSpelt(at.Host, r.URL.Path, r.URL.EscapedPath())
-	called, isCall := route.Call(at.Bucket)
-	if !isCall {
-		return false
-	}
-	target := &url.URL{RawPath: "/-/run/" + called}
-	target.Path, _ = url.PathUnescape(target.RawPath) // the rules have escaped it
-	target.RawQuery = strings.Trim(strings.TrimPrefix(route.Query, "?")+"&"+r.URL.RawQuery, "&")
 	routing.URI = r.URL.RequestURI()
 	call := r.WithContext(api.WithRouting(r.Context(), routing))
 	call.URL = target
@@ -123,4 +133,20 @@ func (fe *Frontend) call(w http.ResponseWriter, r *http.Request, at *resolve.Sit
 	fe.cfg.Services.ServeHTTP(w, call)
 	r.Body = call.Body
 	return true
+}
+
+// calledBy gives the URL of the service that a site's rules lead a request to.
+func calledBy(at *resolve.Site, r *http.Request) (target *url.URL, isCall bool) {
+	if at.Rules() == nil {
+		return nil, false
+	}
+	route := at.Rules().RouteAsSpelt(at.Host, r.URL.Path, r.URL.EscapedPath())
+	called, isCall := route.Call(at.Bucket)
+	if !isCall {
+		return nil, false
+	}
+	target = &url.URL{RawPath: "/-/run/" + called}
+	target.Path, _ = url.PathUnescape(target.RawPath) // the rules have escaped it
+	target.RawQuery = strings.Trim(strings.TrimPrefix(route.Query, "?")+"&"+r.URL.RawQuery, "&")
+	return target, true
 }

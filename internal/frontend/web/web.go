@@ -102,7 +102,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fe.cfg.Services.ServeHTTP(w, r)
 		return
 	}
-	if mayBeCall(r, path) && fe.callByRule(w, r, path) {
+	if mayBeCall(r, path) && fe.callByRule(w, r, path) || fe.replayAtPath(w, r, path) {
 		return
 	}
 	if r.Method != http.MethodOptions && !isRead(r.Method, path) { // those see to it themselves

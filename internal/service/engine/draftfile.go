@@ -20,12 +20,14 @@ type draft struct {
 	modified time.Time
 }
 
-func newDraft() *draft { return &draft{inode: guest.ProvisionalInode(), modified: time.Now()} }
+func (d *drafts) newDraft() *draft {
+	return &draft{inode: guest.ProvisionalInode(), modified: d.clock.now()}
+}
 
 func (d *draft) resize(all *drafts, size int64) {
 	growth := min(size, guest.MaxWrittenBytes+1) - int64(len(d.bytes))
 	all.charge(growth)
-	d.modified = time.Now()
+	d.modified = all.clock.now()
 	if !d.isEdited {
 		d.inode = guest.ProvisionalInode()
 	}

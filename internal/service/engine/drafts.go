@@ -22,6 +22,7 @@ type drafts struct {
 	objects
 	askBox func(guest.FileQuestion) guest.FileAnswer
 	powers *object.Powers
+	clock  clock
 	// files has nil for one that was removed. appends is by folder.
 	files, appends map[string]*draft
 	// folders were made by the guest. They outlast the call only if it leaves files in them.
@@ -31,9 +32,10 @@ type drafts struct {
 	bytes          int64
 }
 
-func newDrafts(writable []string, ask func(guest.FileQuestion) guest.FileAnswer) *drafts {
+func newDrafts(writable []string, date clock, ask func(guest.FileQuestion) guest.FileAnswer) *drafts {
 	d := &drafts{askBox: ask, powers: &object.Powers{Writable: writable}, files: map[string]*draft{}, appends: map[string]*draft{}, folders: map[string]bool{}}
 	d.removedFolders = map[string]bool{}
+	d.clock = date
 	d.ask = d.answer
 	return d
 }
@@ -179,7 +181,7 @@ func (d *drafts) draftOf(key string, flag wasi.Oflag) (*draft, wasi.Errno) {
 	}
 	file := d.files[key]
 	if file == nil {
-		file = newDraft()
+		file = d.newDraft()
 		if old != nil && flag&wasi.O_TRUNC == 0 {
 			file.source = key
 			about, _ := old.Stat()

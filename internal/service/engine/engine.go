@@ -25,6 +25,7 @@ import (
 	"github.com/tetratelabs/wazero/experimental"
 	"github.com/tetratelabs/wazero/experimental/sysfs"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+	"github.com/tetratelabs/wazero/sys"
 
 	"harborline.example/tidewater/internal/service/guest"
 )
@@ -171,11 +172,12 @@ func (w *worker) load(load guest.Load, binary []byte) error {
 }
 
 func (w *worker) run(run *guest.Run) (done guest.Done, _ error) {
-	mounts, written := w.mounts(run)
+	date := newClock(run.ClockError)
+	mounts, written := w.mounts(run, date)
 	out := &output{reports: w.reports}
 	config := wazero.NewModuleConfig().WithName("").WithArgs("service").
 		WithStdin(bytes.NewReader(run.Stdin)).WithStdout(writerFunc(out.stdout)).WithStderr(writerFunc(out.stderr)).
-		WithSysWalltime().WithSysNanotime().WithSysNanosleep().WithRandSource(rand.Reader).
+		WithWalltime(date.walltime, sys.ClockResolution(time.Microsecond)).WithSysNanotime().WithSysNanosleep().WithRandSource(rand.Reader).
 		WithFSConfig(mounts)
 	w.env = run.Env
 	ctx := experimental.WithMemoryAllocator(context.Background(), &w.memory)
@@ -198,12 +200,12 @@ func (w *worker) run(run *guest.Run) (done guest.Done, _ error) {
 }
 
 // mounts is what a guest sees of the box. written is nil if it has no powers.
-func (w *worker) mounts(run *guest.Run) (_ wazero.FSConfig, written *drafts) {
+func (w *worker) mounts(run *guest.Run, date clock) (_ wazero.FSConfig, written *drafts) {
 	config := wazero.NewFSConfig().(sysfs.FSConfig)
 	if !run.HasPowers {
 		return config.WithSysFSMount(&objects{ask: w.ask}, "/objects"), nil
 	}
-	written = newDrafts(run.Writable, w.ask)
+	written = newDrafts(run.Writable, date, w.ask)
 	return config.WithSysFSMount(written, "/objects").(sysfs.FSConfig).WithSysFSMount(newRoot(written), "/"), written
 }
 

@@ -46,7 +46,7 @@ func (r *root) OpenFile(name string, flag wasi.Oflag, mode fs.FileMode) (wasi.Fi
 		return nil, errno
 	}
 	if d.appends[folder] == nil {
-		d.appends[folder] = newDraft()
+		d.appends[folder] = d.newDraft()
 		d.charge(0)
 	}
 	return &draftFile{draft: d.appends[folder], drafts: d, path: "/" + name, isAppending: true}, 0

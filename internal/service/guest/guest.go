@@ -86,6 +86,8 @@ type Run struct {
 	// HasPowers gives the guest /fetch, /outbox and /secrets. It may write the keys that begin with any of Writable.
 	HasPowers bool
 	Writable  []string
+	// ClockError is how far the machine's wall clock is ahead of the network's date, which is the guest's.
+	ClockError time.Duration
 }
 
 // Done is the end of a Load or a Run.

@@ -2,7 +2,6 @@ package transact
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -70,15 +69,19 @@ type writer struct {
 	isQueued bool
 }
 
-// onBehalf names a group's callers to the ledger.
-func (b *bucket) onBehalf(ctx context.Context, g group) context.Context {
-	var tokens []string
+// tokens are the distinct ones that a group's calls rest on.
+func (g group) tokens() (tokens []string) {
 	for _, m := range g.members {
 		if m.caller.Token != "" && !slices.Contains(tokens, m.caller.Token) {
 			tokens = append(tokens, m.caller.Token)
 		}
 	}
-	named := caller.With(ctx, caller.Caller{Tokens: tokens, Check: func() error { return b.vetCallers(ctx, g) }})
+	return tokens
+}
+
+// onBehalf names a group's callers to the ledger.
+func (b *bucket) onBehalf(ctx context.Context, g group) context.Context {
+	named := caller.With(ctx, caller.Caller{Tokens: g.tokens(), Check: func() error { return b.vetCallers(ctx, g) }})
 	for _, m := range g.members {
 		named = caller.Via(named, m.caller.Route)
 	}
@@ -149,7 +152,24 @@ func (m *member) hasOutlasted(w writer) bool {
 
 func (m *member) isRefused() bool { return m.err != nil }
 
-// blamesCaller reports whether a commit failed, for certain, because of some of its callers.
-func blamesCaller(err error) bool {
-	return errors.Is(err, errCallerRefused) || object.AsRefusal(err).Reason == object.Unauthenticated
+// blameTokens sets err in the members whose token has ended. The ledger's refusal of a group doesn't say which that is,
+// and this box's clock may not yet agree that it has expired. So the ledger is asked about each.
+func (b *bucket) blameTokens(ctx context.Context, g group) {
+	var asking sync.WaitGroup
+	for _, token := range g.tokens() {
+		asking.Go(func() {
+			_, err := b.Ledger.Transact(caller.With(ctx, caller.Caller{Tokens: []string{token}}), b.name, impossible())
+			for _, m := range g.members {
+				if m.caller.Token == token && isForToken(err) {
+					m.err = err
+				}
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// isForToken reports whether the ledger refused a transaction since one of its tokens had ended.
+func isForToken(err error) bool {
+	return err != nil && object.AsRefusal(err).Reason == object.Unauthenticated
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -51,7 +52,7 @@ func (b *bucket) commit(g group) (object.Version, error) {
 	}
 	vetted := make(chan error, 1)
 	go func() { vetted <- b.vetCallers(ctx, g) }() // now, so that the ledger's own test seldom has to ask another box
-	t, files := g.contents()
+	t, files := g.contents(b.Ledger.Now())
 	answers, err := b.answersOf(g)
 	all := append(answers, files...)
 	if err == nil {
@@ -69,6 +70,10 @@ func (b *bucket) commit(g group) (object.Version, error) {
 		t.Answers = f.version
 	}
 	version, err := b.Ledger.Transact(b.onBehalf(ctx, g), b.name, t)
+	if isForToken(err) {
+		b.blameTokens(ctx, g)
+		err = errCallerRefused
+	}
 	if err != nil {
 		return 0, b.abandon(files, answers, err)
 	}
@@ -94,19 +99,22 @@ func unwritten(bucket string, err error) error {
 
 // abandon follows a commit that failed. The ledger releases no file that a name has come to refer to, and has seen to those of a conflict.
 func (b *bucket) abandon(files, answers []*file, err error) error {
+	if errors.Is(err, object.ErrRouteChanged) { // before any proposal, and perhaps for only one of the members
+		err = errCallerRefused
+	}
 	reason := object.AsRefusal(err).Reason
 	if reason == object.NotNow {
 		b.release(files)
 		return errInDoubt
 	}
-	if reason != object.Conflict || blamesCaller(err) {
+	if reason != object.Conflict || errors.Is(err, errCallerRefused) {
 		b.release(slices.Concat(files, answers))
 	}
 	return err
 }
 
 // contents gives the group's transaction, but for the versions of its files.
-func (g group) contents() (t object.Transaction, files []*file) {
+func (g group) contents(now time.Time) (t object.Transaction, files []*file) {
 	for subject, state := range g.reads {
 		t.Reads = append(t.Reads, object.Read{Subject: subject, State: state})
 	}
@@ -118,7 +126,7 @@ func (g group) contents() (t object.Transaction, files []*file) {
 		}
 	}
 	for folder := range g.overlay.appended {
-		f := &file{key: appendedKey(folder)}
+		f := &file{key: appendedKey(folder, now)}
 		for _, m := range g.members {
 			f.bytes = append(f.bytes, m.appends[folder]...)
 		}
@@ -134,8 +142,8 @@ func (g group) contents() (t object.Transaction, files []*file) {
 }
 
 // appendedKey makes a key in a folder that no object has had. Such keys sort roughly by time.
-func appendedKey(folder string) string {
-	return fmt.Sprintf("%s%013d-%.16s", folder, time.Now().UnixMilli(), rand.Text())
+func appendedKey(folder string, now time.Time) string {
+	return fmt.Sprintf("%s%013d-%.16s", folder, now.UnixMilli(), rand.Text())
 }
 
 // stage lets the uploads that have begun end, even after one has failed. One that was called off might leave a version that nobody knows of.
@@ -159,9 +167,14 @@ func (b *bucket) stage(ctx context.Context, files []*file) error {
 	return uploads.Wait()
 }
 
-// release gives up staged files in one entry: a transaction that can't hold. If that fails, the ledger does it after a day.
+// impossible is a transaction that can't hold.
+func impossible() object.Transaction {
+	return object.Transaction{Reads: []object.Read{{Subject: object.Subject{Key: object.AnswersKey}, State: math.MaxUint64}}}
+}
+
+// release gives up staged files in one entry, of an impossible transaction. If that fails, the ledger does it after a day.
 func (b *bucket) release(files []*file) {
-	never := object.Transaction{Reads: []object.Read{{Subject: object.Subject{Key: object.AnswersKey}, State: math.MaxUint64}}}
+	never := impossible()
 	for _, f := range files {
 		if f.version != 0 {
 			never.Files = append(never.Files, f.version)

@@ -115,9 +115,14 @@ func (c *Call) await(m *member) (object.Version, error) {
 	if len(m.reads)+len(m.writes) == 0 {
 		q = &c.bucket.appending
 	}
+	if !c.takeRoom(m) {
+		c.endTurn()
+		return 0, errQueueFull
+	}
 	err := q.join(m)
 	c.endTurn() // the next in line can read these writes as soon as they are queued
 	if err != nil {
+		c.bucket.queuedBytes.Release(m.size.storedBytes)
 		return 0, err
 	}
 	select {
@@ -126,6 +131,14 @@ func (c *Call) await(m *member) (object.Version, error) {
 	case <-m.ctx.Done():
 		return 0, errInDoubt
 	}
+}
+
+// takeRoom reports whether the box's queues have room for a run. Only one that has sent a request waits for that.
+func (c *Call) takeRoom(m *member) bool {
+	if c.hasSent {
+		return c.bucket.queuedBytes.Acquire(m.ctx, m.size.storedBytes) == nil
+	}
+	return c.bucket.queuedBytes.TryAcquire(m.size.storedBytes)
 }
 
 // join refuses a run that is known to conflict, so that no other comes to depend on it.
@@ -140,9 +153,6 @@ func (q *queue) join(m *member) error {
 		if r.from != nil && r.from.isSent.Load() {
 			return q.bucket.turns.noteConflict(subject, r)
 		}
-	}
-	if !q.bucket.queuedBytes.TryAcquire(m.size.storedBytes) {
-		return errQueueFull
 	}
 	q.members = append(q.members, m)
 	q.overlay.add(m)
@@ -237,7 +247,7 @@ func (g group) settle(version object.Version, err error) (ended []*member) {
 		switch {
 		case err != nil && object.AsRefusal(err).Reason == object.NoRoom && len(g.members) > 1:
 			m.goesAlone = true
-		case err == nil || object.AsRefusal(err).Reason != object.Conflict && !blamesCaller(err):
+		case err == nil || object.AsRefusal(err).Reason != object.Conflict:
 			m.version = version
 			m.err = err
 			ended = append(ended, m)

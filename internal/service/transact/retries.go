@@ -71,7 +71,7 @@ func (m *Manager) claim(ctx context.Context, key Key) error {
 		select {
 		case <-rival:
 		case <-ctx.Done():
-			return errStillRunning
+			return ErrStillRunning
 		}
 	}
 	return nil
@@ -110,7 +110,7 @@ func (b *bucket) answersOf(g group) ([]*file, error) {
 func (b *bucket) answersPurpose() string { return "answers " + b.name }
 
 // IsRetry reports whether a call with this one's key has taken effect.
-func (c *Call) IsRetry() bool { return c.bucket.hasAny(c.key.receipts(Scope.effectID)) }
+func (c *Call) IsRetry() bool { return HasAny(c.bucket.Ledger, c.key.receipts(Scope.effectID)) }
 
 // Replay gives what the call that took effect under a key was answered, and the version that it wrote.
 func (m *Manager) Replay(ctx context.Context, bucket string, key Key) (answer []byte, written object.Version, err error) {

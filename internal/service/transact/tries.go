@@ -22,10 +22,16 @@ const (
 	leasePeriods = 4
 )
 
-var (
-	errStillRunning = object.Refuse(object.NotNow, "another call with this Idempotency-Key is still running; try again")
-	errSuperseded   = object.Refuse(object.NotNow, "another call with this Idempotency-Key has overtaken this one; try again")
-)
+// ErrStillRunning refuses a try while another with its key is under way.
+var ErrStillRunning = object.Refuse(object.NotNow, "another call with this Idempotency-Key is still running; try again")
+
+var errSuperseded = object.Refuse(object.NotNow, "another call with this Idempotency-Key has overtaken this one; try again")
+
+// Receipts is the part of the ledger that orders tries.
+type Receipts interface {
+	Receipt(object.ReceiptID) (object.Receipt, bool)
+	Now() time.Time
+}
 
 func (s Scope) stepID(step int) object.ReceiptID {
 	return ReceiptOf("", fmt.Sprintf("%x step %d", s.ID, step))
@@ -47,31 +53,55 @@ func (s Scope) endID(client *Client) object.ReceiptID {
 	return ReceiptOf("", fmt.Sprintf("%x end %q %d %d", s.ID, client.Box, client.Process, client.ID))
 }
 
-func (m *Manager) hasAny(ids []object.ReceiptID) bool { return slices.ContainsFunc(ids, m.has) }
+// HasAny reports whether the ledger has one of some receipts.
+func HasAny(ledger Receipts, ids []object.ReceiptID) bool {
+	return slices.ContainsFunc(ids, func(id object.ReceiptID) bool { return has(ledger, id) })
+}
 
-func (m *Manager) has(id object.ReceiptID) bool {
-	_, found := m.Ledger.Receipt(id)
+func has(ledger Receipts, id object.ReceiptID) bool {
+	_, found := ledger.Receipt(id)
 	return found
 }
 
-func (m *Manager) period() int64 { return m.Ledger.Now().UnixNano() / int64(leasePeriod) }
+func periodOf(ledger Receipts) int64 { return ledger.Now().UnixNano() / int64(leasePeriod) }
 
-// atNextStep gives a key the steps that no try has taken, as far as this box knows.
+// IsSending reports whether a try with a key, which has some IDs, holds the lease to send requests.
+func IsSending(ledger Receipts, ids []object.ReceiptID) bool {
+	return slices.ContainsFunc(ids, func(id object.ReceiptID) bool { return Scope{ID: id}.atNextStep(ledger).isLeased(ledger) })
+}
+
+// isLeased reports whether the step before this try's was taken in order to send, and has not lapsed.
+func (s Scope) isLeased(ledger Receipts) bool {
+	now := periodOf(ledger)
+	for period := now - leasePeriods; s.step > 0 && period <= now+1; period++ { // the other box's date may be a little ahead
+		if has(ledger, s.leaseID(s.step-1, period)) {
+			return true
+		}
+	}
+	return false
+}
+
+// atNextStep gives a scope the step that no try has taken, as far as this box knows.
+func (s Scope) atNextStep(ledger Receipts) Scope {
+	free := 0
+	for has(ledger, s.stepID(free)) {
+		free = 2*free + 1
+	}
+	s.step = sort.Search(free, func(step int) bool { return !has(ledger, s.stepID(step)) })
+	return s
+}
+
 func (m *Manager) atNextStep(key Key) Key {
 	key = slices.Clone(key)
 	for i, scope := range key {
-		free := 0
-		for m.has(scope.stepID(free)) {
-			free = 2*free + 1
-		}
-		key[i].step = sort.Search(free, func(step int) bool { return !m.has(scope.stepID(step)) })
+		key[i] = scope.atNextStep(m.Ledger)
 	}
 	return key
 }
 
 // isSuperseded reports whether a try can no longer have an effect.
 func (m *Manager) isSuperseded(key Key) bool {
-	return m.hasAny(key.receipts(Scope.effectID)) || m.hasAny(key.receipts(Scope.neededID))
+	return HasAny(m.Ledger, key.receipts(Scope.effectID)) || HasAny(m.Ledger, key.receipts(Scope.neededID))
 }
 
 // CheckKey refuses a run for the sake of another try with its key.
@@ -80,14 +110,8 @@ func (c *Call) CheckKey(ctx context.Context) error {
 		return errSuperseded
 	}
 	for _, scope := range c.key {
-		if scope.step == 0 {
-			continue
-		}
-		now := c.bucket.period()
-		for period := now - leasePeriods; period <= now+1; period++ { // the other box's date may be a little ahead
-			if c.bucket.has(scope.leaseID(scope.step-1, period)) {
-				return errStillRunning
-			}
+		if scope.isLeased(c.bucket.Ledger) {
+			return ErrStillRunning
 		}
 		if !c.mayFollowSteps(ctx, scope) {
 			return errSuperseded
@@ -106,12 +130,12 @@ func (c *Call) mayFollowSteps(ctx context.Context, scope Scope) bool {
 		if taken.Position <= client.Fence {
 			break
 		}
-		if c.bucket.has(scope.conflictID(step)) {
+		if has(c.bucket.Ledger, scope.conflictID(step)) {
 			return false
 		}
 		latest = max(latest, taken.Position)
 	}
-	return latest == 0 || !c.bucket.has(scope.endID(client)) && c.caller.Look(ctx, *client, latest).IsWaiting
+	return latest == 0 || !has(c.bucket.Ledger, scope.endID(client)) && c.caller.Look(ctx, *client, latest).IsWaiting
 }
 
 // leaseKey makes this the only try that may send requests.
@@ -119,7 +143,7 @@ func (c *Call) leaseKey(ctx context.Context) error {
 	if c.key == nil || c.hasLease {
 		return nil
 	}
-	period := c.bucket.period()
+	period := periodOf(c.bucket.Ledger)
 	err := c.takeStep(ctx, func(s Scope) object.ReceiptID { return s.leaseID(s.step, period) })
 	c.hasLease = err == nil
 	return err

@@ -49,7 +49,7 @@ func TestNoEarlierTryWritesOnceARetryHasBeenToldOfAConflict(t *testing.T) {
 		if len(g.members) != 1 || first.CheckKey(t.Context()) != nil {
 			t.Fatal("the first try was refused")
 		}
-		onItsWay, _ := g.contents()
+		onItsWay, _ := g.contents(ledger.Now())
 		if err := beginRun(t, ledger, Key{{}}).Conclude(t.Context(), errConflict); !errors.Is(err, errConflict) {
 			t.Fatalf("the retry got %v", err)
 		}
@@ -90,7 +90,7 @@ func TestOneTryAtATimeMaySendRequests(t *testing.T) {
 			t.Errorf("a try that began with it got %v", err)
 		}
 		ledger.now = ledger.now.Add(leasePeriods * leasePeriod)
-		if err := beginRun(t, ledger, Key{{}}).CheckKey(t.Context()); !errors.Is(err, errStillRunning) {
+		if err := beginRun(t, ledger, Key{{}}).CheckKey(t.Context()); !errors.Is(err, ErrStillRunning) {
 			t.Errorf("a try that began later got %v", err)
 		}
 		end(sender, ledger)

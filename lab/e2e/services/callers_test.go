@@ -101,6 +101,10 @@ func TestCallsCommitOnlyForTheirCallers(t *testing.T) {
 		{"a box that stops finishes the calls that it was given", stoppingFinishesCalls},
 		{"a call whose right has ended is told the truth", endedRightsWriteNothing},
 		{"a call whose host name has moved has no effect", movedHostsWriteNothing},
+		{"a call that has sent a request is saved, however it came", sentCallsAreSaved},
+		{"a call that has sent a request is never told that it had no effect", sentCallsAreNotDenied},
+		{"a retry gets its answer once its path has no rule", retriesOutlastRules},
+		{"a retry gets its answer once its module is writable", retriesOutlastTheirModulesPath},
 		{"a retry is not run once nothing is writable", retriesOutlastPowers},
 	} {
 		t.Run(scenario.name, func(t *testing.T) { scenario.run(town{Network: n.Network, t: t}, c) })

@@ -133,6 +133,8 @@ func do(verb, key, value string) (string, error) {
 		return fmt.Sprint(bytes), err
 	case "env":
 		return os.Getenv(key), nil
+	case "year":
+		return fmt.Sprint(time.Now().UTC().Year()), nil
 	case "nonce":
 		return fmt.Sprint(rand.Uint64()), nil
 	case "header":
