@@ -22,7 +22,7 @@ unsettled, and smoothed the result with six remembered fields. Independent teste
 - **Readable** is added up from the catalogue, file by file (`ReadableFiles`). A kind of byte that nobody thought of is left out, and so costs the trash nothing. A catalogue that is behind,
   closed or being replaced gives too little, which deletes too little. So no state is needed for "unsure". The sum is made only while the trash may be over its share, and takes a tenth of the time at most.
 - **The unit is a version.** The erasing `Change` carries all the parts, they move under the lock that the rule takes, and they share a date and a `version:` line.
-- **Two figures come from the last hour**: the highest limit, which is saved for the next start, and the most that the trash has had within its share.
+- **Two figures come from the last hour**: the highest limit less the demand room, which is saved for the next start, and the most that the trash has had within its share.
 - **`keep.judge`** alone turns an `Ending` into a fate, whether that came from the entry, the write-offs or the leader.
 
 ## What a design review proposed, and what became of it
@@ -57,6 +57,8 @@ A limit: a version is seen to be too large only as it arrives, or among the olde
 
 `lab/trashmodel` found faults that the scripts had not. A note was not synced before a drain went by it. A start took what came just after it for what the trash had had. A first start counted unfinished uploads into the limit.
 A count of inodes that was a second old raised the limit by a whole sweep's notes. And a part for which only the trash had room was recorded, and then found no trusted holder, where it should have had 507.
+
+Testers of the new code found two more: [the demand room had no grace](bugs/one-mistyped-disk-empties-every-trash.md), and [an open upload let the trash block repair](bugs/open-upload-lets-the-trash-block-repair.md).
 
 ## What is still lost
 

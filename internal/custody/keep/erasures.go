@@ -28,12 +28,14 @@ type erasures struct {
 	failed []object.UploadID
 }
 
-// An erasure is what is to become of an upload's files. It is never changed.
+// An erasure is what is to become of an upload's files.
 type erasure struct {
 	was       object.Record
 	isInTrash bool
 	note      trash.Note
 	sinceMs   int64
+	// wasTried is the one field that changes. TrustedHolder.trimming guards it.
+	wasTried bool
 }
 
 // judge is the one place that says what becomes of a file, given why its version ended. That is the
@@ -86,6 +88,9 @@ func (k *TrustedHolder) noteErasure(c ledger.Change) {
 		if isKeptHere || e.isInTrash && isOnFloor || !e.isInTrash && mayBeInTrash {
 			k.erasures.due[upload] = e
 		}
+		if isKeptHere && e.isInTrash { // until its note is written, a power cut may cost it its name
+			k.wakeTrimming()
+		}
 	}
 }
 
@@ -118,6 +123,14 @@ func (k *TrustedHolder) collectLocked() {
 	due := slices.Collect(maps.Values(k.erasures.due))
 	k.erasures.mu.Unlock()
 	slices.SortFunc(due, func(a, b *erasure) int { return cmp.Compare(a.was.Version, b.was.Version) })
+	notes := map[trash.File]trash.Note{}
+	for _, e := range due {
+		if len(e.note) > 0 && e.was.Size > 0 && !e.wasTried {
+			notes[trash.File{Upload: e.was.Upload, Size: e.was.Size, SinceMs: e.sinceMs}] = e.note
+		}
+		e.wasTried = true
+	}
+	k.shelf.trash.Expect(notes)
 	for _, e := range due {
 		upload := e.was.Upload
 		if k.carryOutErasure(e) != nil {
@@ -169,6 +182,9 @@ func (k *TrustedHolder) Discard(was object.Record, wasSeen bool) error {
 	defer k.trimming.Take()()
 	if latest := k.dueErasure(was.Upload); latest != nil {
 		e = latest
+	}
+	if k.dueErasure(was.Upload) == e && !e.wasTried {
+		k.collectLocked() // so that its note shares the others' sync
 	}
 	if !e.isInTrash {
 		return k.cfg.Floor.Remove(was.Upload)

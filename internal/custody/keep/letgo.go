@@ -96,7 +96,7 @@ func (k *TrustedHolder) MakeWay(ctx context.Context, rec object.Record, rehearse
 	if k.shelf == nil || !k.shelf.budget.IsExact() {
 		return false
 	}
-	return k.clearTrashFor(rec, rehearse) || k.evictFor(ctx, k.shelf.budget.Footprint(rec.Size))
+	return k.clearTrashFor(ctx, rec, true, rehearse) || k.evictFor(ctx, k.shelf.budget.Footprint(rec.Size))
 }
 
 // evictFor deletes about so many bytes of kept copies, each on proof, and reports whether it has

@@ -90,7 +90,7 @@ func (k *TrustedHolder) isTrashInTheWay(r reservation) bool {
 	usage := k.shelf.budget.Usage()
 	bytes := k.shelf.budget.Footprint(r.Size)
 	fitsOnlyThere := bytes <= k.room() && usage.Floor+usage.Kept+bytes > usage.Limit
-	return fitsOnlyThere && !k.wouldClearTrashFor(object.Record{Size: r.Size, Staged: r.IsStaged})
+	return fitsOnlyThere && !(k.couldClearTrashFor(object.Record{Size: r.Size, Staged: r.IsStaged}) && k.hasOnlyReadableCopies())
 }
 
 // reserveFirstCopy refuses a version that needs a trusted holder and has none. It gives the box that

@@ -146,7 +146,8 @@ func (k *TrustedHolder) fetchTrash(ctx context.Context, offer trashPart) error {
 func (k *TrustedHolder) fitsInTrash(offer trashPart, reserved int64) bool {
 	room := k.trashRoom()
 	room.Readable.Bytes -= reserved
-	room.Limit.Bytes = k.shelf.budget.Usage().Limit
+	shares := k.shelf.budget.Shares()
+	room.Limit.Bytes = shares.Limit - shares.DemandRoom
 	return room.Share().Covers(room.Trash.Plus(k.shelf.trash.SpaceWithNotes(offer.file())))
 }
 

@@ -7,7 +7,6 @@ import (
 	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/custody/trash"
-	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -38,7 +37,7 @@ func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	files := store.FileRoomOf(k.shelf.disk)
 	room := custody.TrashRoom{Trash: k.shelf.trash.Size(), FolderInodes: files.PerFolder}
 	room.Readable = custody.Space{Bytes: shares.Floor + shares.Kept - shares.Trash, Inodes: int64(k.cfg.Floor.Count() + k.shelf.Count())}
-	present := custody.Space{Bytes: shares.Limit, Inodes: files.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
+	present := custody.Space{Bytes: shares.Limit - shares.DemandRoom, Inodes: files.FreeInodes + room.Readable.Inodes + room.Trash.Inodes}
 	g := &k.trashGrace
 	if g.began.IsZero() {
 		g.began = time.Now()
@@ -47,7 +46,6 @@ func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	}
 	room.Limit = g.limits.Note(time.Since(g.began), present)
 	room.RecentBytes = g.sizes.Note(time.Since(g.began), custody.Space{}).Bytes
-	room.DemandRoom = k.shelf.budget.DemandRoom(room.Limit.Bytes)
 	return room
 }
 
@@ -57,7 +55,7 @@ func (k *TrustedHolder) limitBeforeStart(room custody.TrashRoom) custody.Space {
 	if k.trashGrace.savedLimit != (custody.Space{}) || room.Trash.Bytes == 0 {
 		return k.trashGrace.savedLimit
 	}
-	return custody.Space{Bytes: k.addUpReadable().Bytes + k.membership().demandRoom + room.Trash.Bytes}
+	return custody.Space{Bytes: k.addUpReadable().Bytes + room.Trash.Bytes}
 }
 
 func (k *TrustedHolder) saveTrashLimit(room custody.TrashRoom) {
@@ -113,8 +111,10 @@ func (k *TrustedHolder) trimSoon() {
 func (k *TrustedHolder) trimOnce() (took time.Duration) {
 	defer k.trimming.Take()()
 	k.collectLocked() // so that no version is judged by some of its parts
-	if k.shelf.trash.Refresh() != nil {
-		return tick
+	// The room goes by the roster. A network that is still forming erases nothing, and a lost ledger has none.
+	boxes := len(k.membership().Members())
+	if k.shelf.trash.Refresh() != nil || boxes == 0 || boxes < custody.FloorBoxes && k.shelf.trash.Count() == 0 {
+		return 0
 	}
 	room := k.trashRoom()
 	k.saveTrashLimit(room)
@@ -147,53 +147,6 @@ func (k *TrustedHolder) applyTrashRule(room custody.TrashRoom, wantedBytes int64
 		doomed = append(doomed, listed[place].Files...)
 	}
 	return len(doomed) > 0 && k.shelf.trash.Drop(doomed...) == nil
-}
-
-// clearTrashFor makes way for a readable version's copy that doesn't fit beside the trash, and
-// reports whether it has. The bytes can't be stored first, so rehearse must fetch and check them
-// all, without storing them, before any file goes.
-func (k *TrustedHolder) clearTrashFor(rec object.Record, rehearse func() error) bool {
-	if k.lackingFor(rec) == 0 || !k.wouldClearTrashFor(rec) || rehearse() != nil {
-		return false
-	}
-	defer k.trimming.Take()()
-	room, wanted := k.trashInTheWayOf(rec)
-	return wanted > 0 && k.applyTrashRule(room, wanted)
-}
-
-func (k *TrustedHolder) wouldClearTrashFor(rec object.Record) bool {
-	defer k.trimming.Take()()
-	_, wanted := k.trashInTheWayOf(rec)
-	return wanted > 0
-}
-
-// lackingFor is the bytes by which a copy doesn't fit. It is zero if the trash has too few, or the
-// box is over its limit without it.
-func (k *TrustedHolder) lackingFor(rec object.Record) int64 {
-	shares := k.shelf.budget.Shares()
-	bytes := k.shelf.budget.Footprint(rec.Size)
-	lacking := shares.Floor + shares.Kept + bytes - shares.Limit
-	if lacking > min(bytes, shares.Trash) {
-		return 0
-	}
-	return max(0, lacking)
-}
-
-// trashInTheWayOf gives the bytes that the trash must give up for a copy. That is none if the copy
-// is not readable, or anything else on the disk is not. It needs k.trimming.
-func (k *TrustedHolder) trashInTheWayOf(rec object.Record) (room custody.TrashRoom, wantedBytes int64) {
-	k.collectLocked()
-	if k.shelf.trash.Refresh() != nil || rec.Staged && !k.cfg.Ledger.IsReadable(rec.Version) {
-		return room, 0
-	}
-	readable := k.addUpReadable()
-	wantedBytes = k.lackingFor(rec)
-	room = k.trashRoom()
-	if room.Readable.Bytes > readable.Bytes {
-		return room, 0
-	}
-	room.Readable = readable
-	return room, wantedBytes
 }
 
 // tendTrash follows what an operator or a failing disk does to the trash's folder.

@@ -2,6 +2,7 @@ package keep_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,36 @@ func TestTheTrashMakesNoWayForTheRepairOfAnUnfinishedUploadsPart(t *testing.T) {
 	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
 		n.Box(trustedHolders[0]).TrustedHolder.MakeWay(t.Context(), object.Record{Size: needsHeldRoom, Staged: true}, sourceHasIt)
 		expectHeld(t, n, erased)
+	})
+}
+
+func TestTheTrashOutlastsAnotherBoxsMistypedDiskAndARestartMeanwhile(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
+		n.Resize(trustedHolders[2], 100*displacedDisk) // which sets 7/8 of the others' disks aside for demand
+		time.Sleep(later)
+		n.Restart(trustedHolders[0])
+		time.Sleep(later)
+		expectHeld(t, n, erased)
+	})
+}
+
+func TestTheTrashMakesWayBesideAnOpenUploadForAVersionThatIsShortOfCopies(t *testing.T) {
+	withTrashFiles(t, func(t *testing.T, n *custodytest.Network, erased []object.Record) {
+		rec := publish(t, n, displacedDisk/20)
+		time.Sleep(soon)
+		n.Box(trustedHolders[0]).Disk.Delete(custodytest.Path(rec))
+		n.Restart(trustedHolders[0])
+		box := n.Box(trustedHolders[0])
+		usage := box.Floor.Usage()
+		upload, err := box.Floor.Stage(usage.Limit - usage.Floor - usage.Kept)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer upload.Discard()
+		time.Sleep(later)
+		if len(n.Holding(rec)) != 3 || trashAt(n, 0) != len(erased)-1 {
+			t.Errorf("it is on %v, and the trash has %d of %d files", n.Holding(rec), trashAt(n, 0), len(erased))
+		}
 	})
 }
 
@@ -95,6 +126,26 @@ func TestALedgerWithNoRoomGetsThatOfTrashOnlyIfAnotherBoxWithRoomHasIt(t *testin
 		for _, rec := range erased {
 			expectHeldTwice(t, n, rec)
 		}
+	})
+}
+
+func TestAFileHasItsNoteThoughThePowerIsCutAsSoonAsItIsInTheTrash(t *testing.T) {
+	scenario(t, func(t *testing.T, n *custodytest.Network) {
+		rec := publishUntil(t, n, 1, 2000)
+		time.Sleep(soon)
+		n.Log.Erase(rec, true)
+		left := outOfReach(n, rec)
+		for len(left) > 0 {
+			time.Sleep(time.Millisecond)
+			left = slices.DeleteFunc(left, func(box roster.Box) bool {
+				hasMoved := n.Box(box).TrustedHolder.Status().Trash > 0
+				if hasMoved {
+					n.Box(box).Disk.LosePower(true)
+				}
+				return hasMoved
+			})
+		}
+		expectHeldTwice(t, n, rec)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	custody "harborline.example/tidewater/internal/custody/rules"
@@ -123,8 +124,10 @@ func (rp *Repairer) write(ctx context.Context, rec object.Record, label store.La
 	if noRoom && rp.patch(rec) {
 		return nil
 	}
-	if noRoom && (rp.freeRoomOfBadCopy(ctx, rec, s.from) || rp.freeRoomOfKeptCopies(ctx, rec, s, t)) {
+	if noRoom && rp.freeRoomOfBadCopy(ctx, rec, s.from) {
 		stage, err = rp.cfg.Floor.Stage(rec.Size)
+	} else if noRoom {
+		stage, err = rp.stageInRoomOfKeptCopies(ctx, rec, s, t)
 	}
 	if err != nil {
 		return notStored(err)
@@ -195,14 +198,22 @@ func (rp *Repairer) mayDropBadCopy(ctx context.Context, rec object.Record, sourc
 	return isWholeElsewhere && !rp.cfg.Floor.Has(rec) // if it counts again, another box may have gone by it
 }
 
-// freeRoomOfKeptCopies reports whether any have made way. None is asked to for a copy that would not fit even so.
-func (rp *Repairer) freeRoomOfKeptCopies(ctx context.Context, rec object.Record, s source, t terms) bool {
-	rehearse := func() error {
+// stageInRoomOfKeptCopies asks none to make way for a copy that would not fit even so. Other copies
+// may take the room as it is freed, so it tries a few times.
+func (rp *Repairer) stageInRoomOfKeptCopies(ctx context.Context, rec object.Record, s source, t terms) (stage *store.Stage, err error) {
+	const tries = 8
+	rehearse := sync.OnceValue(func() error {
 		pulling, w, end := rp.beginTransfer(rec.Version, io.Discard)
 		defer end()
 		return s.pull(pulling, rec, s.from, t.isUrgent(), w)
+	})
+	for range tries {
+		usage := rp.cfg.Floor.Usage()
+		hasMadeWay := usage.Floor+rp.cfg.Floor.Footprint(rec.Size) <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, rec, rehearse)
+		stage, err = rp.cfg.Floor.Stage(rec.Size)
+		if !hasMadeWay || !errors.Is(err, store.ErrTrashInTheWay) {
+			break
+		}
 	}
-	usage := rp.cfg.Floor.Usage()
-	bytes := rp.cfg.Floor.Footprint(rec.Size)
-	return usage.Floor+bytes <= usage.Limit && rp.cfg.TrustedHolders.MakeWay(ctx, rec, rehearse)
+	return stage, err
 }

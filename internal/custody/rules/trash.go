@@ -38,9 +38,8 @@ func (s Space) AtLeast(other Space) Space {
 
 // A TrashRoom is a trusted box's disk at one moment.
 type TrashRoom struct {
-	// Limit is what the box may use, and DemandRoom the bytes of that which are for demand copies.
-	Limit      Space
-	DemandRoom int64
+	// Limit is what the box may use, less the room that is set aside for demand copies.
+	Limit Space
 	// Readable is what the copies of versions that can be read take. So no upload that may yet fail
 	// costs the trash a file.
 	Readable Space
@@ -51,9 +50,7 @@ type TrashRoom struct {
 	RecentBytes int64
 }
 
-func (r TrashRoom) spare() Space {
-	return r.Limit.Less(r.Readable).Less(Space{Bytes: r.DemandRoom}).AtLeast(Space{})
-}
+func (r TrashRoom) spare() Space { return r.Limit.Less(r.Readable).AtLeast(Space{}) }
 
 // Share is the trash's half of the spare room. With more, a live stream would take it all.
 func (r TrashRoom) Share() Space {

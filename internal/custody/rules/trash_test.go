@@ -11,7 +11,7 @@ func TestTheTrashVerdictFreesEnoughOfBothAndDeletesNothingThatItCouldSpare(t *te
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 5000 {
 		var versions []TrashVersion
-		room := TrashRoom{Limit: Space{Bytes: random.Int64N(4000), Inodes: random.Int64N(120)}, Readable: Space{Bytes: 100, Inodes: 5}, DemandRoom: 50}
+		room := TrashRoom{Limit: Space{Bytes: random.Int64N(4000), Inodes: random.Int64N(120)}, Readable: Space{Bytes: 100, Inodes: 5}}
 		room.FolderInodes = random.Int64N(120)
 		for range 1 + random.IntN(12) {
 			versions = append(versions, TrashVersion{Space: Space{Bytes: 1 << random.IntN(10), Inodes: 2 << random.IntN(3)}})

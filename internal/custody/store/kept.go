@@ -23,19 +23,12 @@ func (b *Budget) KeptRoom() int64 {
 }
 
 func (b *Budget) keptRoomLocked() int64 {
-	return max(0, b.usage.Limit-b.usage.Floor-b.demandRoomLocked(b.usage.Limit)) - b.usage.Kept
+	return max(0, b.usage.Limit-b.usage.Floor-b.demandRoomLocked()) - b.usage.Kept
 }
 
-// DemandRoom is the part of a limit that no kept copy may take for good.
-func (b *Budget) DemandRoom(limit int64) int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.demandRoomLocked(limit)
-}
-
-func (b *Budget) demandRoomLocked(limit int64) int64 {
-	if limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
-		return int64(float64(b.demandRoom) * float64(limit) / float64(b.allowed))
+func (b *Budget) demandRoomLocked() int64 {
+	if b.usage.Limit < b.allowed { // the file system is smaller than the disk that this room was worked out for
+		return int64(float64(b.demandRoom) * float64(b.usage.Limit) / float64(b.allowed))
 	}
 	return b.demandRoom
 }

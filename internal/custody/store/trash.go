@@ -35,11 +35,13 @@ type Shares struct {
 	Usage
 	// Trash is part of Kept.
 	Trash int64
+	// DemandRoom is the part of Limit that no kept copy may take for good.
+	DemandRoom int64
 }
 
 // Shares reports those at one moment.
 func (b *Budget) Shares() Shares {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return Shares{Usage: b.usage, Trash: b.trash}
+	return Shares{Usage: b.usage, Trash: b.trash, DemandRoom: b.demandRoomLocked()}
 }

@@ -25,9 +25,11 @@ type Bin struct {
 	budget *store.Budget
 	index  index
 
-	// changing is held while the folder is changed or counted. It guards queue.
+	// changing is held while the folder is changed or counted. It guards the next two.
 	changing turn.Turn
 	queue    queue
+	// expected are the files whose notes the last call of Expect has written.
+	expected map[File]bool
 
 	mu sync.Mutex // never held across I/O
 	// size is what the files and their notes take, and count how many files there are.
@@ -93,7 +95,7 @@ func (b *Bin) charge(space rules.Space, files int) {
 func (b *Bin) refund(space rules.Space, files int) { b.charge(rules.Space{}.Less(space), -files) }
 
 // Add has rename move a file in. It syncs nothing, since a rule may erase a thousand versions a
-// second. atBest is what is known of the bytes.
+// second: see Expect. atBest is what is known of the bytes.
 func (b *Bin) Add(f File, note Note, atBest Condition, rename func(to string) error) error {
 	defer b.changing.Take()()
 	isTaken, err := b.has(f.Path())
@@ -112,8 +114,8 @@ func (b *Bin) Add(f File, note Note, atBest Condition, rename func(to string) er
 		return err
 	}
 	b.charge(b.spaceOf(f), 1)
-	if len(note) > 0 {
-		_ = b.writeNote(f, note) // SyncNotes tries again
+	if len(note) > 0 && !b.expected[f] {
+		b.writeNoteOrKeep(f, note)
 	}
 	b.index.put(Finding{File: f, Condition: min(atBest, note.Condition())})
 	b.queue.add(queued{File: f, whole: note.whole()})
@@ -169,6 +171,7 @@ func (b *Bin) Drop(files ...File) (err error) {
 }
 
 func (b *Bin) dropNote(f File) {
+	delete(b.expected, f)
 	if b.disk.Remove(f.notePath()) == nil {
 		b.refund(noteSpace, 0)
 	}

@@ -144,6 +144,12 @@ func (b *Bin) writeNote(f File, note Note) error {
 		_, err = out.WriteAt(note, 0)
 		err = errors.Join(err, out.Truncate(int64(len(note))), out.Close())
 	}
+	return err
+}
+
+// writeNoteOrKeep leaves the rest to SyncNotes, and reports whether the disk has taken the note.
+func (b *Bin) writeNoteOrKeep(f File, note Note) bool {
+	err := b.writeNote(f, note)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
@@ -152,7 +158,27 @@ func (b *Bin) writeNote(f File, note Note) error {
 	} else if len(b.unwritten) < maxUnwritten {
 		b.unwritten[f] = note
 	}
-	return err
+	return err == nil
+}
+
+// Expect makes the notes of files that are about to be added durable, all together. Nothing else
+// says what a file was once it has moved.
+func (b *Bin) Expect(notes map[File]Note) {
+	if len(notes) == 0 {
+		return
+	}
+	defer b.changing.Take()()
+	b.expected = map[File]bool{}
+	if hasDir, _ := b.has(Dir); !hasDir {
+		_ = b.disk.MakeDir(Dir) // or Add says why not
+	}
+	for f, note := range notes {
+		if isTaken, err := b.has(f.Path()); !isTaken && err == nil && b.writeNote(f, note) == nil {
+			b.expected[f] = true
+		}
+	}
+	b.syncAll(slices.Collect(maps.Keys(b.expected)))
+	_ = b.disk.SyncDir(Dir) // the bytes are worth keeping without them
 }
 
 func (b *Bin) retryNotes() {
@@ -161,7 +187,7 @@ func (b *Bin) retryNotes() {
 	unwritten := maps.Clone(b.unwritten)
 	b.mu.Unlock()
 	for f, note := range unwritten {
-		if b.writeNote(f, note) != nil {
+		if !b.writeNoteOrKeep(f, note) {
 			return
 		}
 	}
@@ -175,6 +201,10 @@ func (b *Bin) SyncNotes() {
 	files := b.unsynced
 	b.unsynced = nil
 	b.mu.Unlock()
+	b.syncAll(files)
+}
+
+func (b *Bin) syncAll(files []File) {
 	var syncs errgroup.Group
 	syncs.SetLimit(maxNoteSyncs)
 	for _, f := range files {

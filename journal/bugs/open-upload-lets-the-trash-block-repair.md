@@ -1,0 +1,13 @@
+# open-upload-lets-the-trash-block-repair: erased files outranked a saved version's third copy
+
+**Found by** an independent tester of the rebuilt trash.
+
+**Showed.** With a multipart upload open at a box, saved versions stayed on two copies, while it kept 150 MB of trash.
+
+**Cause.** The trash made no way while anything unreadable was on the disk, and an upload can stay open for a day.
+
+**Fix.** It makes way for a version that a census shows to be below its floor, whatever else is there. Moves and kept copies still wait.
+
+**Test.** `TestTheTrashMakesWayBesideAnOpenUploadForAVersionThatIsShortOfCopies`.
+
+**Cost.** That box's oldest trash may go for want of room that an upload later gives back. Each such copy costs a census.
