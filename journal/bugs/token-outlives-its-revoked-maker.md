@@ -10,4 +10,4 @@
 
 **Test.** `TestARevocationEndsEveryTokenThatCameFromItsToken`, `TestOnlyTheTokenThatOrdersItsMakersRevocationOutlastsIt`, `TestFromFormat7NoRequestTakesEffectAfterItsTokensMakerIsRevoked`.
 
-**Cost.** Replacing an admin token now ends the others that it made. Tokens from 0.4.0 name no maker.
+**Cost.** Replacing an admin token now ends the others that it made.

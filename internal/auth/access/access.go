@@ -42,6 +42,9 @@ type Grant struct {
 	ExpiresUnixMs int64 `cbor:"7,keyasint,omitempty" json:"expires_unix_ms,omitempty"`
 	// Maker is the ID of the token whose revocation ends this one too, if there is any.
 	Maker string `cbor:"8,keyasint,omitempty" json:"maker,omitempty"`
+	// EndsMade is set by a revocation that also ends the tokens which this one made. Release 0.4.0's
+	// doesn't: it spares no successor, and counts those tokens among the admins that are left.
+	EndsMade bool `cbor:"9,keyasint,omitempty" json:"-"`
 }
 
 // The limits keep a grant small, since every box stores it.

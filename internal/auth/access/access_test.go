@@ -2,12 +2,14 @@ package access_test
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/api/apitest"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 const secret = "the trusted boxes' secret"
@@ -199,4 +201,43 @@ func TestALineOfTokensIsNeverTooLongToBeEnded(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectLive(t, k, false, last)
+}
+
+func TestTheLastReleasesRevocationEndsNoOtherTokenAndNorDoesItsRepeat(t *testing.T) {
+	box := apitest.New()
+	k := access.New(box, []byte(secret))
+	root := access.Root([]byte(secret))
+	successor := madeBy(t, k, root, access.Admin)
+	successorsOwn := madeBy(t, k, successor, access.Admin)
+	asItWrites := map[int]any{1: access.Grant{ID: root.AccessKey, Role: access.Admin, Revoked: true}, 2: [32]byte{1}}
+	if err := box.Set(t.Context(), object.TokenPrefix+root.AccessKey, wire.Encode(asItWrites)); err != nil {
+		t.Fatal(err)
+	}
+	if err := revokeBy(t, k, successorsOwn, root); err != nil {
+		t.Fatal(err)
+	}
+	expectLive(t, k, true, successor, successorsOwn)
+	if err := revokeBy(t, k, successor, successorsOwn); err != nil {
+		t.Fatal(err)
+	}
+	if revokeBy(t, k, successor, successor) == nil {
+		t.Error("the last admin token was revoked")
+	}
+}
+
+func TestARevocationCanBeSpeltOutForTheLastRelease(t *testing.T) {
+	box := apitest.New()
+	k := access.New(box, []byte(secret))
+	root := access.Root([]byte(secret))
+	leaked := madeBy(t, k, root, access.Admin)
+	child := madeBy(t, k, leaked, access.Admin)
+	grandchild := madeBy(t, k, child, access.Publisher)
+	if err := errors.Join(revokeBy(t, k, root, leaked), k.SpellOutRevocations(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	for _, keys := range []access.Keys{child, grandchild} {
+		if setting, _ := box.Setting(object.TokenPrefix + keys.AccessKey); !access.IsRevocation(setting) {
+			t.Error("the last release would take a token that has ended")
+		}
+	}
 }

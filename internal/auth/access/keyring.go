@@ -170,6 +170,7 @@ func (k *Keyring) Revoke(ctx context.Context, id string) error {
 	if !known || e.Hash == [sha256.Size]byte{} {
 		return k.revokeUnknown(ctx, id)
 	}
+	e.Grant.EndsMade = e.Grant.EndsMade || !k.stored(id).Revoked // a repeat must not end those that were left to carry on
 	e.Grant.Revoked = true
 	if !e.Grant.isLastingAdmin() {
 		return k.save(ctx, e)

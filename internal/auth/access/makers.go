@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"harborline.example/tidewater/internal/object"
 )
 
@@ -14,13 +16,14 @@ import (
 // maxMakers bounds the line of tokens behind a token, which each of its requests reads.
 const maxMakers = 16
 
-// makers yields the grants of a token's maker, of that one's maker, and so on. grantOf reads a token's setting.
+// makers yields the grants of a token's maker, of that one's maker, and so on, as far as they can end it.
+// grantOf reads a token's setting.
 func (g Grant) makers(grantOf func(id string) Grant) iter.Seq[Grant] {
 	return func(yield func(Grant) bool) {
 		for id, left := g.Maker, maxMakers; id != "" && left > 0; left-- {
 			maker := grantOf(id)
 			maker.ID = id // the first admin token has no setting until it is revoked
-			if !yield(maker) {
+			if maker.Revoked && !maker.EndsMade || !yield(maker) {
 				return
 			}
 			id = maker.Maker
@@ -42,8 +45,35 @@ func (k *Keyring) stored(id string) Grant {
 	return GrantIn(value)
 }
 
+func (k *Keyring) makersOf(g Grant) []Grant { return slices.Collect(g.makers(k.stored)) }
+
+// WithMaker gives a live token's setting a maker, if it names none. It returns any other as it is.
+func WithMaker(setting []byte, maker string) []byte {
+	var e entry
+	if cbor.Unmarshal(setting, &e) != nil || e.Grant.Revoked || e.Grant.Maker != "" {
+		return setting
+	}
+	e.Grant.Maker = maker
+	named, _ := cbor.Marshal(e) // strings and numbers can't fail
+	return named
+}
+
+// SpellOutRevocations revokes, each by its own setting, the tokens that have ended with their makers. Release 0.4.0 reads no other.
+func (k *Keyring) SpellOutRevocations(ctx context.Context) error {
+	for _, g := range k.Grants() {
+		if g.Revoked && !k.stored(g.ID).Revoked {
+			e, _ := k.lookup(g.ID)
+			e.Grant.EndsMade = true
+			if err := k.save(ctx, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func (k *Keyring) checkMakers(g Grant) error {
-	if len(slices.Collect(g.makers(k.stored))) < maxMakers {
+	if len(k.makersOf(g)) < maxMakers {
 		return nil
 	}
 	return object.Refuse(object.Forbidden, "token %s ends a line of %d tokens that each made the next; use an earlier one", g.Maker, maxMakers-1)
@@ -56,7 +86,7 @@ func (k *Keyring) Spare(ctx context.Context, ordersID, endingID string) error {
 	target, _ := k.lookup(endingID)
 	ending := target.Grant
 	isEnding := func(g Grant) bool { return g.ID == endingID }
-	if !slices.ContainsFunc(slices.Collect(successor.Grant.makers(k.stored)), isEnding) {
+	if !slices.ContainsFunc(k.makersOf(successor.Grant), isEnding) {
 		return nil
 	}
 	if err := k.checkLive(successor.Grant); err != nil {
@@ -74,7 +104,7 @@ func (g Grant) isLastingAdmin() bool { return g.Role == Admin && g.ExpiresUnixMs
 // lastingAdmins lists the admin tokens, but for one, that only their own revocation can end.
 func (k *Keyring) lastingAdmins(except string) []Grant {
 	return slices.DeleteFunc(k.Grants(), func(g Grant) bool {
-		return !g.isLastingAdmin() || g.Revoked || g.Maker != "" || g.ID == except
+		return !g.isLastingAdmin() || g.Revoked || len(k.makersOf(g)) > 0 || g.ID == except
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -77,7 +78,11 @@ func (fe *Frontend) revokeToken(r *http.Request) (any, error) {
 	if err := fe.cfg.Keyring.Spare(r.Context(), access.IDIn(r.Header.Get("Authorization")), r.PathValue("id")); err != nil {
 		return nil, err
 	}
-	return nil, fe.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
+	err := fe.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
+	if err != nil || !fe.cfg.Ledger.Status().Upgrading {
+		return nil, err
+	}
+	return nil, fe.cfg.Keyring.SpellOutRevocations(caller.Itself(r.Context())) // the token may have revoked itself
 }
 
 func (fe *Frontend) retentionRules(*http.Request) (any, error) {

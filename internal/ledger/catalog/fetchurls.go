@@ -29,17 +29,21 @@ func hostsOf(urls *[]string) *[]string {
 
 func hasPaths(urls *[]string) bool { return urls != nil && !slices.Equal(*urls, *hostsOf(urls)) }
 
-// hideAuditedPaths comes as Format7 begins.
+// hideAuditedPaths comes as Format7 begins, and hands the trail to nameMakers, which needs it then too.
 func (s *step) hideAuditedPaths() {
+	var trail []Order
 	for _, row := range firstRows(&s.View, audits, "", "", anyCount) {
 		if row.key == adminsTrail || row.key == othersTrail {
 			continue
 		}
-		if o := decode[Order](row.value); hasPaths(o.Request.Bucket.AllowFetch) {
+		o := decode[Order](row.value)
+		trail = append(trail, o)
+		if hasPaths(o.Request.Bucket.AllowFetch) {
 			o.Request.Bucket.AllowFetch = hostsOf(o.Request.Bucket.AllowFetch)
 			s.Put(audits, row.key, encodeRow(o))
 		}
 	}
+	s.nameMakers(trail)
 }
 
 // BucketWithAuditedPath names a bucket of which the audit trail has a URL's path, or gives "".

@@ -23,7 +23,7 @@ func TestFromFormat7NoRequestTakesEffectAfterItsTokensMakerIsRevoked(t *testing.
 		s.setToken(access.Grant{ID: "other"})
 		write := Command{Op: OpPublish, Record: object.Record{Name: "app/page", Size: 1}, Tokens: []string{"grandchild"}}
 		s.answers(s.order(write), 0)
-		s.setToken(access.Grant{ID: "maker", Revoked: true})
+		s.setToken(access.Grant{ID: "maker", Revoked: true, EndsMade: true})
 		s.answers(s.order(write), want)
 		s.store.View(func(v *tables.View) {
 			if told := revokedTokens(v); !slices.Equal(told, []string{"child", "grandchild", "maker"}) {
@@ -75,5 +75,24 @@ func TestFromFormat7TheAuditTrailHasNoPathOfAURLToFetchFrom(t *testing.T) {
 	})
 	if err != nil || bytes.Contains(exported, []byte("the-key")) || bytes.Count(exported, []byte("https://hooks.example/...")) != 2 {
 		t.Errorf("the catalogue is %q, and %v", exported, err)
+	}
+}
+
+func TestATokenFromBeforeFormat7GetsItsMakerFromTheAuditTrail(t *testing.T) {
+	s := newSiteOf(t, Format6)
+	setBy := func(by string, g access.Grant) {
+		g.Role = access.Admin
+		s.order(Command{Op: OpSet, Key: object.TokenPrefix + g.ID, Value: wire.Encode(map[int]access.Grant{1: g}), Tokens: []string{by}})
+	}
+	setBy("TWROOT", access.Grant{ID: "successor"})
+	setBy("successor", access.Grant{ID: "TWROOT", Revoked: true, EndsMade: true}) // while nothing said that it made the successor
+	setBy("successor", access.Grant{ID: "leaked"})
+	setBy("leaked", access.Grant{ID: "thiefs"})
+	setBy("leaked", access.Grant{ID: "spared"})
+	setBy("spared", access.Grant{ID: "spared"})
+	s.order(Command{Op: OpFormat, Format: Format7})
+	setBy("successor", access.Grant{ID: "leaked", Revoked: true, EndsMade: true})
+	for id, want := range map[string]object.Reason{"successor": 0, "spared": 0, "thiefs": object.Unauthenticated} {
+		same(t, id+"'s order", s.order(Command{Op: OpSet, Key: "colour", Tokens: []string{id}}).Refused, want)
 	}
 }
