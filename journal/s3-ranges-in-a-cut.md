@@ -8,7 +8,7 @@ with nothing published. An earlier mend let no large version stand in at all, wh
 | An older version stands in only if it is whole, and the newest is not. | The earlier rule. It holds while nothing changes, and joins at either end of a cut. |
 | Give 412 to every bare later range of an overwritten name. | No join, but no player could seek by a presigned URL. Kept for signed reads, and extended to tools that name themselves. |
 | **A bare later range gets only the newest.** | Chosen. It ends the join as a cut begins. |
-| **Remember who began with a stale answer.** | Chosen, for the join as a cut ends. 12,000 clients, for two minutes each. |
+| **Remember who began with a stale answer.** | Chosen, for the join as a cut ends. It holds 12,000. At first it had only `HEAD`s and ranges, for two minutes, and an independent tester joined two versions by `wget -c`. |
 | Remember every first range. | Not built. It would also catch a publish, but refuses a player that follows a growing file, with no fault at all. |
 
 A client that pins nothing, doesn't name itself, and meets a publish or moves to another box can still join two, as at any HTTP server.

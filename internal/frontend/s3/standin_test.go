@@ -92,6 +92,13 @@ func TestADownloadThatBeganWithAStandInGetsNoBareRangeOfTheNewestAfterTheHeal(t 
 
 	d.gets(200, d.newTag, "HEAD")
 	d.gets(206, d.newTag, "GET", "Range", "bytes=2-3")
+
+	d.isCut.Store(true)
+	d.gets(200, d.oldTag, "GET") // as one that is to be resumed begins
+	d.isCut.Store(false)
+	d.gets(412, "", "GET", "Range", "bytes=2-")
+	d.gets(200, d.newTag, "GET")
+	d.gets(206, d.newTag, "GET", "Range", "bytes=2-")
 }
 
 func TestADownloadToolWithNoKeyGetsNoBareLaterRangeOfAnOverwrittenName(t *testing.T) {

@@ -4,11 +4,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 )
-
-// staleStartLife is how long after a stale answer an S3 download may still be going on.
-const staleStartLife = 2 * time.Minute
 
 // isBareLaterRange reports whether an S3 tool would join a read's bytes to others, whatever their version.
 func (r *Read) isBareLaterRange() bool {
@@ -21,17 +17,24 @@ func (j *judge) mightJoin(r *Read, due *Write, during Span) bool {
 	return r.isBareLaterRange() && hidesNewer || j.followsStaleStart(r)
 }
 
-// followsStaleStart reports whether a bare later range got 412 at a box that had lately given the start
-// of an earlier version, marked stale. The box can't tell the clients apart, since they have one address.
+// followsStaleStart reports whether a bare later range got 412 at a box that had given the start of an earlier
+// version, marked stale, and no fresh start since. The box can't tell the clients apart, since they have one address.
 func (j *judge) followsStaleStart(r *Read) bool {
 	if !r.isBareLaterRange() || r.Status != http.StatusPreconditionFailed {
 		return false
 	}
-	isStart := func(s Read) bool {
-		isOfDownload := s.S3 && s.Box == r.Box && s.Name == r.Name && (s.Method == http.MethodHead || s.Range != "")
-		return isOfDownload && s.Stale && s.overlaps(Span{r.From - staleStartLife, r.To}) && j.mayBeReplacedBy(r, s.Version)
+	reads := slices.Clone(j.Reads)
+	for _, v := range j.Visits {
+		reads = append(reads, v.Read)
 	}
-	return slices.ContainsFunc(j.Reads, isStart) || slices.ContainsFunc(j.Visits, func(v Visit) bool { return isStart(v.Read) })
+	starts := slices.DeleteFunc(reads, func(s Read) bool {
+		return !s.S3 || s.Box != r.Box || s.Name != r.Name || s.Pinned != 0 || s.isBareLaterRange() || s.From > r.To
+	})
+	return slices.ContainsFunc(starts, func(s Read) bool {
+		beginsAgain := func(f Read) bool { return f.Status/100 == 2 && !f.Stale && f.From > s.To && f.To < r.From }
+		mayBeStale := s.Stale || s.Status == 0 && !j.calm(s.Span)
+		return mayBeStale && j.mayBeReplacedBy(r, s.Version) && !slices.ContainsFunc(starts, beginsAgain)
+	})
 }
 
 // mayBeReplacedBy reports whether a put may have replaced a version of a read's name before the read ended.

@@ -58,6 +58,9 @@ func TestOnlyABareLaterRangeByS3MayBeRefusedAndOnlyWhereItMightJoinTwoVersions(t
 		head := Read{Client: 2, S3: true, Method: "HEAD", Name: "a/b", Box: "s2-0", Span: at(23, 24), Status: 200, Version: 5, Stale: true}
 		r.Reads = append(r.Reads, head)
 	}
+	freshStart := func(r *Record) {
+		r.Reads = append(r.Reads, Read{Client: 3, S3: true, Method: "HEAD", Name: "a/b", Box: "s2-0", Span: at(37, 38), Status: 200, Version: 9})
+	}
 	const later = "bytes=5-9"
 	play(t, blameless, map[string]scene{
 		"in a cut that hides a newer version": {"", answered(Read{S3: true, Range: later, Status: 503}, cutOffS2)},
@@ -65,6 +68,7 @@ func TestOnlyABareLaterRangeByS3MayBeRefusedAndOnlyWhereItMightJoinTwoVersions(t
 		"at the HTTP port":                    {Visible, answered(Read{Range: later, Status: 503}, cutOffS2)},
 		"with no fault":                       {Visible, answered(Read{S3: true, Range: later, Status: 503})},
 		"412 after a stale start":             {"", answered(Read{S3: true, Range: later, Status: 412}, staleStart)},
+		"412 after a fresh one too":           {Visible, answered(Read{S3: true, Range: later, Status: 412}, staleStart, freshStart)},
 		"412 after none":                      {Visible, answered(Read{S3: true, Range: later, Status: 412}, cutOffS2)},
 	})
 }
