@@ -174,6 +174,7 @@ type Releaser interface {
 	// Package ledger describes the rest.
 
 	Lookup(object.Version) (object.Record, bool)
+	Drop(ctx context.Context, name object.Name, link object.Version) error
 	LeftOut(bucket string, rollback object.Version) []string
 	WasRemovedSince(bucket string, release object.Release) bool
 	AwaitSettled(ctx context.Context, bucket string) error

@@ -52,6 +52,13 @@ func (w *Writer) Deploy(ctx context.Context, bucket string, files []object.Versi
 	return w.release(ctx, c)
 }
 
+// Drop ends a name's day after a release has dropped it. It refuses with ConditionFailed unless the link is still the name's newest.
+func (w *Writer) Drop(ctx context.Context, name object.Name, link object.Version) error {
+	deletion := object.Record{Name: name, Deleted: true, Tags: object.DroppedTags}
+	_, err := w.Commit(ctx, deletion, object.Condition{OneOf: []object.Version{link}}, Ticket{})
+	return err
+}
+
 // release commits an OpDeploy or an OpRelease.
 func (w *Writer) release(ctx context.Context, c catalog.Command) (object.Version, error) {
 	// It is NotNow because an earlier try of the same request may yet commit.

@@ -124,6 +124,9 @@ func (r Release) WithoutRemoved() Release {
 	return r
 }
 
+// DroppedTags mark the deletion by which a rollback drops a name at once. It is no publisher's, so a later rollback may undo it.
+const DroppedTags = "dropped-by=rollback"
+
 // SameFile reports whether a reader could tell two records apart only by their versions.
 func SameFile(a, b Record) bool {
 	return a.Name == b.Name && a.Size == b.Size && a.Root == b.Root && a.ContentType == b.ContentType && maps.Equal(a.Meta, b.Meta)

@@ -10,4 +10,4 @@
 
 **Test.** `TestARollbackRemovesAgainANameThatTheUndoneReleaseBroughtBack`.
 
-**Cost.** The deletion follows the release by a commit, and a second rollback leaves the name out too.
+**Cost.** The deletion follows the release by a commit. At first it passed for a publisher's, so a second rollback left the name out, as an independent tester found. It now has a mark.

@@ -24,7 +24,7 @@ func (fe *Frontend) keepRemoved(ctx context.Context, bucket string, rollback dep
 			continue
 		}
 		deletions.Go(func() error {
-			_, err := fe.cfg.Publisher.Delete(ctx, name, object.Condition{OneOf: []object.Version{newest.Version}})
+			err := fe.cfg.Releaser.Drop(ctx, name, newest.Version)
 			if err == nil || object.AsRefusal(err).Reason == object.ConditionFailed { // it has been written since
 				return nil
 			}

@@ -232,9 +232,9 @@ func (c *Catalog) wasRemoved(file object.Record) bool {
 	return false
 }
 
-// isPublishersDeletion is false for the deletion that ends a dropped name's day, which is a link.
+// isPublishersDeletion is false for the deletion that ends a dropped name's day, which is a link or has object.DroppedTags.
 func (c *Catalog) isPublishersDeletion(r object.Record) bool {
-	if !r.Deleted || r.Origin != nil {
+	if !r.Deleted || r.Origin != nil || r.Tags == object.DroppedTags {
 		return false
 	}
 	_, hasOwnEntry := c.Lookup(r.Version)
