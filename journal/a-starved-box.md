@@ -1,6 +1,6 @@
 # A starved box
 
-**The bounds that this describes were [taken back](#taken-back), and are kept as [a patch](a-starved-box.patch).** The changes under "Publishes" stay.
+**The bounds that this describes were [taken back](#taken-back), and are kept as [a patch](a-starved-box.patch).** The changes under "Publishes" stay. [Pools and turns](pools.md) came later.
 
 ## The problem
 

@@ -48,7 +48,7 @@ So these boxes can't afford even to refuse. Hits and refusals pass no gate, the 
 
 Twice the prices were lowered after that failure (48c47fc, 676c9d7), the second time to what had been measured.
 [An independent check](audits/changed-tests.md) rightly called both weaker. **The first prices, load and unbounded queue are back,** and a box that stays far behind
-now [rations its intake](../internal/read/admission/intake.go): 16 requests in each round of its scheduler. One whose client has left meanwhile is dropped.
+now rations its intake ([since rebuilt](pools.md)): 16 requests in each round of its scheduler. One whose client has left meanwhile is dropped.
 
 | | simulated, at the first prices | real: `TestOverloadCostsOnlyTimeOrRefusals/site` |
 | --- | --- | --- |

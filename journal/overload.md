@@ -1,6 +1,6 @@
 # Overload
 
-*The rules below have since been [rebuilt as one](old-or-wait.md). The scenarios that they answer are still its tests.*
+*The rules below have since been [rebuilt as one](old-or-wait.md), and the gate [as pools and turns](pools.md). The scenarios that they answer are still its tests.*
 
 ## The problem
 Boxes that were short of CPU fell behind, stayed behind, and then served versions more than 10 s old though every link

@@ -4,6 +4,7 @@ import (
 	"harborline.example/tidewater/internal/box/core"
 	"harborline.example/tidewater/internal/custody/large"
 	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/sys/lap"
 )
 
 // wireCopies opens the disk, and the read path and custody that stand on it.
@@ -33,6 +34,12 @@ func (b *box) wireCopies() (err error) {
 	b.floor = copies.Floor
 	b.closers = append(b.closers, b.floor)
 	b.delivery = copies.Delivery
+	round, err := lap.New()
+	if err != nil {
+		return err
+	}
+	b.closers = append(b.closers, round)
+	b.delivery.Reader.Gate.AwaitRound = round.Pass
 	b.trustedHolder = copies.TrustedHolder
 	b.publisher = copies.Publisher
 	b.census = copies.Census

@@ -17,15 +17,12 @@ import (
 const (
 	// maxHeld is half a minute of a busy venue box's misses behind a cut, or its riders' watches.
 	maxHeld = 4096
-	// maxHeldInOverload are held while the gate sheds, besides watches, which would only come back.
+	// maxHeldInOverload are held while the box is short of CPU, besides watches, which would only come back.
 	// They are what an overload leaves behind it, and their interim answers are work.
 	maxHeldInOverload = 64
 	// maxTurns reads may be trying at once. A heal frees them all together, and they are late
 	// already: the uplink must keep room for the reads that are not.
 	maxTurns = 8
-	// Once the gate has no limit, a shed read keeps its turn for only freeTurn. The rest would
-	// otherwise wait for each other's round trips.
-	freeTurn = 10 * time.Millisecond
 	// The queue is reviewed after no less than restPerRead for each read in it, so that a stream of
 	// entries costs a long queue a few hundredths of a core.
 	restPerRead = 10 * time.Microsecond
@@ -70,7 +67,6 @@ func (r *Reader) awaitTurn(ctx context.Context, h *heldRead) verdict {
 	}
 	q := &r.held
 	h.verdict = make(chan verdict, 1)
-	h.isDue = h.room
 	q.mu.Lock()
 	q.addLocked(h)
 	r.trimLocked()
@@ -91,7 +87,7 @@ func (r *Reader) awaitTurn(ctx context.Context, h *heldRead) verdict {
 		q.removeLocked(at, gaveUp)
 	}
 	q.mu.Unlock()
-	r.endTurn(h, false)
+	r.endTurn(h)
 	return gaveUp
 }
 
@@ -127,7 +123,7 @@ func (q *heldReads) removeLocked(at int, v verdict) {
 // trimLocked refuses the oldest reads, until the rest are within the queue's bounds.
 func (r *Reader) trimLocked() {
 	q := &r.held
-	for r.Gate.Shedding() && len(q.reads)-q.watches > maxHeldInOverload {
+	for len(q.reads)-q.watches > maxHeldInOverload && r.Gate.IsShortOfCPU() {
 		oldest := slices.IndexFunc(q.reads, func(h *heldRead) bool { return !h.isWatch() })
 		q.removeLocked(oldest, crowdedOut)
 	}
@@ -141,7 +137,7 @@ func (r *Reader) trimLocked() {
 func (r *Reader) giveTurnsLocked() {
 	q := &r.held
 	inOrder := slices.All[[]*heldRead]
-	if r.Gate.Limited() {
+	if r.Gate.Shedding() {
 		inOrder = slices.Backward
 	}
 	for q.turns < maxTurns {
@@ -159,35 +155,19 @@ func (r *Reader) giveTurnsLocked() {
 		q.turns++
 		h.hasTurn = true
 		q.removeLocked(next, tryAgain)
-		if h.room && !r.Gate.Limited() {
-			time.AfterFunc(freeTurn, func() { r.endTurn(h, false) })
-		}
 	}
 }
 
-// endTurn passes a read's turn on, if it still has one. That is after a pause if the read was shed,
-// since the next would only be shed too.
-func (r *Reader) endTurn(h *heldRead, wasShed bool) {
+// endTurn passes a read's turn on, if it has one.
+func (r *Reader) endTurn(h *heldRead) {
 	q := &r.held
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if !h.hasTurn {
-		return
-	}
-	h.hasTurn = false
-	passOn := func() {
+	if h.hasTurn {
+		h.hasTurn = false
 		q.turns--
 		r.giveTurnsLocked()
 	}
-	if !wasShed {
-		passOn()
-		return
-	}
-	time.AfterFunc(leastPause, func() {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		passOn()
-	})
 }
 
 // watchHeld reviews the queue whenever a need may have been met, until the queue is empty.
@@ -247,7 +227,7 @@ func (r *Reader) review(seen *sightings) review {
 	defer q.mu.Unlock()
 	for at := len(q.reads) - 1; at >= 0; at-- {
 		h := q.reads[at]
-		h.isDue = h.room || met[h] // while it waited for a turn, a heal may have proved false
+		h.isDue = met[h] // while it waited for a turn, a heal may have proved false
 		if h.isDue && !h.takesTurn() {
 			q.removeLocked(at, tryAgain)
 		}

@@ -47,7 +47,7 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 	waiting, cancel := context.WithDeadline(ctx, began.Add(q.Patience))
 	defer cancel()
 	for pause := leastPause; mayPass(err) && waiting.Err() == nil; {
-		if r.Gate.Shedding() && api.TryOf(ctx) > 1 {
+		if r.Gate.IsShortOfCPU() && api.TryOf(ctx) > 1 {
 			break // its first try may still be held at another box
 		}
 		*answer = api.Answer{}
@@ -55,7 +55,7 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 		switch r.awaitTurnOrBeat(waiting, h, q, err) {
 		case tryAgain:
 			err = r.try(ctx, q, answer)
-			r.endTurn(h, admission.IsShed(err))
+			r.endTurn(h)
 		case crowdedOut:
 			return r.Gate.Refuse(ctx)
 		case noBeat:
@@ -66,15 +66,14 @@ func (r *Reader) hold(ctx context.Context, q *api.Query, answer *api.Answer) err
 	return err
 }
 
+// mayPass reports whether a refused read is worth holding. One that the gate has shed has had its wait.
 func mayPass(err error) bool {
-	return err != nil && object.AsRefusal(err).Reason == object.NotNow && api.AsOutdated(err) == nil
+	return err != nil && object.AsRefusal(err).Reason == object.NotNow && !admission.IsShed(err) && api.AsOutdated(err) == nil
 }
 
 // A need is what must happen before a held read is worth another try. The zero value is nothing.
 type need struct {
 	notBefore time.Time
-	// room is set if the gate shed the read.
-	room bool
 	// news, if set, is closed when the ledger moves, or is confirmed to be fresh.
 	news <-chan struct{}
 	// name, if set, must come to have other sources than it had, or one of silent be back.
@@ -88,16 +87,14 @@ type need struct {
 // isWatch reports whether the read only awaits its name's next version, at a box that is in touch.
 func (n *need) isWatch() bool { return n.ofLedger && n.name != "" }
 
-// takesTurn reports whether a try would add to a load: the processor's, or a healed uplink's.
-func (n *need) takesTurn() bool { return n.room || len(n.silent) > 0 }
+// takesTurn reports whether a try would add to the load of a healed uplink.
+func (n *need) takesTurn() bool { return len(n.silent) > 0 }
 
 // needOf works out what a read that has just been refused must wait for.
 func (r *Reader) needOf(q *api.Query, refusal error, pause time.Duration) need {
 	n := need{notBefore: time.Now().Add(leastPause)}
 	why, isKnown := errors.AsType[*setback](refusal)
 	switch {
-	case admission.IsShed(refusal):
-		return need{room: true}
 	case isKnown && len(why.silent) > 0:
 		n.name = q.Name
 		n.had = r.sourcesOf(q.Name)

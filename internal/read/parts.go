@@ -208,7 +208,7 @@ func (s *seeker) beginParts(ctx context.Context, q *api.Query, a *api.Answer, c 
 			return locate.ErrUnreachable
 		}
 	}
-	first, source, rest, err := s.Fetcher.Read(s.markMiss(ctx, q, &c.needs), c.needs, q.Patience)
+	first, source, rest, err := s.Fetcher.Read(ctx, c.needs, q.Patience)
 	if err != nil {
 		body.Close()
 		return err

@@ -150,6 +150,7 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 	}
 	var searched time.Time
 	choices := seeker{Reader: r, began: began}
+	defer choices.leave()
 	defer choices.recallScout()
 	for {
 		if err := choices.chooseView(q, &e); err != nil {
@@ -189,12 +190,18 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.OnBox = versionOf(choices.onBox)
 			searched = time.Now()
 		case version.Confirm:
+			if err := choices.joinLedgersWaiters(ctx); err != nil {
+				return err
+			}
 			e.Asked = true
 			e.Confirmed = r.confirm(ctx, q.Name)
 		case version.Await:
+			if err := choices.joinLedgersWaiters(ctx); err != nil {
+				return err
+			}
 			r.catchUp(ctx, step, e.TimeLeft())
 		case version.Wait:
-			if err := r.wait(ctx, min(step.Position, r.Catalog.Position())); err != nil {
+			if err := choices.wait(ctx, min(step.Position, r.Catalog.Position())); err != nil {
 				return err
 			}
 			judgedAt = r.Catalog.Position()
@@ -302,17 +309,6 @@ func (r *Reader) lagSigns(d version.LagSigns) version.LagSigns {
 	d.Starved = r.Clock.Starved()
 	d.LastPeerAhead = r.age(r.Catalog.LastPeerAhead())
 	return d
-}
-
-// wait holds a read at a box that is behind, unless the box is flooded. It returns when the ledger
-// moves, or after a while, since the signs that the box is behind can also just expire.
-func (r *Reader) wait(ctx context.Context, past object.Version) error {
-	defer r.waiting.Add(-1)
-	if err := r.Gate.MayWait(ctx, int(r.waiting.Add(1))); err != nil {
-		return err
-	}
-	r.await(ctx, past+1, 2*liveness.Turn)
-	return nil
 }
 
 // catchUp takes a step to await entries. A slow disk may prolong that, by no more than the read has left.

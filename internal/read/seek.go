@@ -35,6 +35,7 @@ type seeker struct {
 	finding locate.Finding
 	// scout is the search that was begun beside a late fetch, or nil. A scout's own seeker has it too.
 	scout *scout
+	places
 }
 
 // seek asks about the choices from a record back, a page at a time, down to one that is on this box.

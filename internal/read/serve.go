@@ -6,7 +6,6 @@ import (
 
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/admission"
 	"harborline.example/tidewater/internal/read/locate"
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -26,6 +25,10 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	}
 	a.Span = c.span
 	a.Source = api.FromBox
+	s.isOnBox = !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span)
+	if err := s.enter(ctx, q, c); err != nil {
+		return err
+	}
 	if c.later.needsOthers() {
 		return s.serveParts(ctx, q, a, c, fresh, limit)
 	}
@@ -34,7 +37,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 
 // serveStart is serve for the stored version in which a choice begins.
 func (s *seeker) serveStart(ctx context.Context, q *api.Query, a *api.Answer, c *choice, fresh bool, limit time.Duration) error {
-	if !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span) {
+	if s.isOnBox {
 		return s.begin(ctx, q, a, c) // a hit needs no timer
 	}
 	c.needs.Late = c.found && len(c.needs.Also) > 0 && s.Clock.Since(s.began) >= version.ScoutAfter
@@ -127,22 +130,12 @@ func (r *Reader) fetchFirst(ctx context.Context, q *api.Query, a *api.Answer, c 
 	if c.later.manifest == nil {
 		want.Span = c.span
 	}
-	first, source, rest, err := r.Fetcher.Read(r.markMiss(ctx, q, &want), want, q.Patience)
+	first, source, rest, err := r.Fetcher.Read(ctx, want, q.Patience)
 	a.First = first.Data
 	a.FirstRef = first.Ref
 	a.Source = source
 	a.Rest = rest
 	return err
-}
-
-// markMiss tells a gate that has a limit which reads should give way. A miss of one chunk should not: once fetched,
-// it needs no gate at all. Nor should a patient client's, which would only be tried again.
-func (r *Reader) markMiss(ctx context.Context, q *api.Query, want *locate.Want) context.Context {
-	first, end := want.Span.Chunks()
-	if r.Gate.Limited() && end-first > 1 && q.Patience == 0 && !r.Locator.OnBox(want.Record, want.Span.Start()) {
-		return admission.Miss(ctx)
-	}
-	return ctx
 }
 
 // discard lets go of an answer's bytes, if it has any.

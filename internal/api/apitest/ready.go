@@ -25,3 +25,6 @@ func (b *Box) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool) {
 	defer b.mu.Unlock()
 	return buffer.Bytes{Data: b.bytes[rec.Version][span.Offset:span.End()]}, true
 }
+
+// Has implements web.Hits.
+func (b *Box) Has(*object.Record, object.Span) bool { return true }

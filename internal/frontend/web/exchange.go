@@ -26,6 +26,9 @@ func (fe *Frontend) TakeUp() time.Duration {
 	return fe.cfg.Admission.TakeUp()
 }
 
+// Gate implements exchange.Gated.
+func (fe *Frontend) Gate() *admission.Gate { return fe.cfg.Admission }
+
 // ServeRead implements exchange.Reader. It answers just as ServeHTTP would.
 func (fe *Frontend) ServeRead(ctx context.Context, w *exchange.Response, r *exchange.Request) {
 	a := ask{host: r.First("Host"), path: r.Path[1:], rawPath: r.RawPath, rawQuery: r.RawQuery, head: r.Head, passesCallsOn: true}

@@ -3,6 +3,7 @@ package web_test
 import (
 	"context"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,11 @@ import (
 	"harborline.example/tidewater/internal/transport/liveness"
 )
 
+// lacksTwoBytes has every object but those of two bytes.
+type lacksTwoBytes struct{ web.Hits }
+
+func (lacksTwoBytes) Has(rec *object.Record, _ object.Span) bool { return rec.Size != 2 }
+
 // The box behind the frontend refuses nothing, so every 503 here is the screen's.
 func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 	box := apitest.New()
@@ -26,14 +32,23 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 	r.publish("/maps/small", "x")
 	r.publish("/staff/large", large)
 
-	gate := &admission.Gate{Clock: new(liveness.Clock)}
+	r.publish("/maps/elsewhere", "xy")
+
+	stalled := make(chan struct{})
+	defer close(stalled)
+	gate := &admission.Gate{Clock: new(liveness.Clock), AwaitRound: func() { <-stalled }}
 	fe := web.New(web.Config{
 		Reader: box, Catalog: box, Network: session.NetworkOf("test"), Tally: new(tally.Tally), Admission: gate,
-		Gate: private.New(private.Config{IsPrivate: func(name object.Name) bool { return name.Bucket() == "staff" }}),
+		Gate:  private.New(private.Config{IsPrivate: func(name object.Name) bool { return name.Bucket() == "staff" }}),
+		Ready: web.NewReadyAnswers(box, lacksTwoBytes{box}),
 	})
 	late := context.WithValue(t.Context(), admission.Unread{}, 2*time.Second)
-	for !gate.Shedding() {
-		_ = gate.Screen(late, int64(len(large)))
+	flood := func() {
+		film := admission.Read{Bytes: 1 << 40}
+		for gate.Screen(t.Context(), film) == nil {
+			go gate.Enter(t.Context(), film)
+			runtime.Gosched()
+		}
 	}
 	for _, c := range []struct {
 		method, path, header string
@@ -43,7 +58,9 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 		{method: "GET", path: "/maps/large", header: "Range: bytes=0-99999", want: 503},
 		{method: "GET", path: "/maps/large", header: "Range: bytes=0-99", want: 206},
 		{method: "GET", path: "/maps/large", header: "If-None-Match: " + etag, want: 304},
-		{method: "GET", path: "/maps/large", header: "Prefer: wait=5", want: 200},
+		{method: "GET", path: "/maps/large", header: "Prefer: wait=5", want: 503},
+		{method: "GET", path: "/maps/large", header: "Tidewater-Min-Version: 1", want: 200},
+		{method: "GET", path: "/maps/elsewhere", header: "Accept: */*", want: 503},
 		{method: "HEAD", path: "/maps/large", header: "Accept: */*", want: 200},
 		{method: "GET", path: "/maps/small", header: "Accept: */*", want: 200},
 		{method: "GET", path: "/maps/absent", header: "Accept: */*", want: 404},
@@ -53,6 +70,7 @@ func TestAFloodedBoxRefusesEarlyOnlyWhatWouldHaveMetTheGate(t *testing.T) {
 		answer := httptest.NewRecorder()
 		name, value, _ := strings.Cut(c.header, ": ")
 		request.Header.Set(name, value)
+		flood()
 		fe.ServeHTTP(answer, request)
 		if answer.Code != c.want {
 			t.Errorf("%s %s with %s: got %d, want %d", c.method, c.path, c.header, answer.Code, c.want)

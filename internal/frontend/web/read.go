@@ -50,16 +50,6 @@ func (fe *Frontend) read(ctx context.Context, w http.ResponseWriter, add adder, 
 	began := time.Now()
 	a.network = fe.cfg.Network
 	a.takeHeaders(from)
-	if fe.cfg.Admission != nil && fe.cfg.Admission.Shedding() {
-		if err := fe.screen(ctx, add, a); err != nil {
-			return err
-		}
-	}
-	return fe.findAndSend(ctx, w, add, a, from, began)
-}
-
-// findAndSend is apart from read for its large frame. Without that, a refusal fits in a stack of 8 KiB, and a flood has thousands.
-func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add adder, a *ask, from source, began time.Time) error {
 	l := lookup{began: began}
 	l.proof = api.Proof{RawQuery: a.rawQuery, Authorization: from.First("Authorization"), Cookies: from.Joined("Cookie", ";")}
 	l.jar = jars.Get().(*session.Jar)
@@ -69,6 +59,11 @@ func (fe *Frontend) findAndSend(ctx context.Context, w http.ResponseWriter, add 
 		a.site.Bucket = ready.siteBucket
 		if fe.sendReady(w, add, l.jar, ready, began) {
 			return nil
+		}
+	}
+	if fe.cfg.Admission != nil && fe.cfg.Admission.Shedding() {
+		if err := fe.screen(ctx, add, a); err != nil {
+			return err
 		}
 	}
 	own := fe

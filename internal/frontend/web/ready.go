@@ -38,8 +38,11 @@ type ReadyLedger interface {
 	Lookup(object.Version) (object.Record, bool)
 }
 
-// Hits gives a span that lies in one chunk, if the box has it, and counts that as a client's read.
+// Hits are the bytes that the box has.
 type Hits interface {
+	// Has reports whether it has all of a span.
+	Has(*object.Record, object.Span) bool
+	// Hit gives a span that lies in one chunk, and counts that as a client's read.
 	Hit(*object.Record, object.Span) (buffer.Bytes, bool)
 }
 
@@ -54,6 +57,11 @@ type ReadyAnswers struct {
 // NewReadyAnswers has none yet.
 func NewReadyAnswers(ledger ReadyLedger, hits Hits) *ReadyAnswers {
 	return &ReadyAnswers{ledger: ledger, hits: hits, seed: maphash.MakeSeed()}
+}
+
+// has takes the bytes to be on the box if there is no way to know.
+func (r *ReadyAnswers) has(rec *object.Record, span object.Span) bool {
+	return r == nil || r.hits.Has(rec, span)
 }
 
 // An address is all of a plain request that bears on its answer, but for its cookies.
@@ -86,8 +94,9 @@ type readyAnswer struct {
 }
 
 // isPlain reports whether a read is a GET of all of the newest version, with nothing else to bear on its answer.
+// A preference for waiting has no bearing on an answer that is at hand.
 func (a *ask) isPlain() bool {
-	return a.conditions == conditions{} && a.rawQuery == "" && !a.head && !a.namesBucket && len(a.host) <= maxReadyHostBytes
+	return a.conditions == conditions{prefer: a.prefer} && a.rawQuery == "" && !a.head && !a.namesBucket && len(a.host) <= maxReadyHostBytes
 }
 
 // find gives a read's answer if that is ready. If not, it may give the lookup a vacancy.

@@ -5,6 +5,7 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/reply"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/admission"
 )
 
 // screen lets an overloaded box refuse a read before finding its version and its bytes, since most reads are then refused.
@@ -17,19 +18,20 @@ func (fe *Frontend) screen(ctx context.Context, add adder, a *ask) error {
 	if a.site.Route(a.path).Status != 0 {
 		return nil
 	}
-	if a.head || a.prefer != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name) {
+	if a.head || a.isWrite || a.minVersion != "" || a.rawQuery != "" || fe.cfg.Gate.IsPrivate(name) {
 		return nil
 	}
 	rec, _ := fe.cfg.Catalog.Newest(name)
 	compressed := a.encoding != object.Plain && rec.Variant(a.encoding) != 0
-	if rec.Size <= object.ChunkBytes || compressed {
+	if compressed {
 		return nil
 	}
 	_, span := a.decide(&rec)
-	if first, end := span.Chunks(); end-first <= 1 {
+	read, isCostly := admission.ReadOf(&rec, span, fe.cfg.Ready.has)
+	if !isCostly {
 		return nil
 	}
-	err := fe.cfg.Admission.Screen(ctx, span.Length)
+	err := fe.cfg.Admission.Screen(ctx, read)
 	if err != nil {
 		reply.CORS(add, fe.cfg.Catalog.Bucket(name.Bucket()).CORS, a.origin, a.method())
 		fe.cfg.Tally.Read(nil, err, 0)

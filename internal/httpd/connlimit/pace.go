@@ -28,6 +28,14 @@ func (s *Slot) StreamDelay(requests int) time.Duration {
 	return wait
 }
 
+// IsPortPressed reports whether a connection that was in use has lately been evicted.
+func (s *Slot) IsPortPressed() bool {
+	c := s.limiter
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.now() < c.pressedUntil
+}
+
 // notePaced takes the grace from a connection that goes on asking, and finishes nothing. Taking turns keeps it
 // as small as one large honest request, so its size no longer marks it out.
 func (s *Slot) notePaced(wait time.Duration) {

@@ -30,12 +30,15 @@ type conn struct {
 	idle *time.Timer
 	// head is kept only for its memory.
 	head []byte
+	// later is serveLater, made once.
+	later func(time.Duration)
 }
 
 // Serve answers a connection's requests in turn, and closes it in the end. It may return long before that.
 // The socket's read deadline is for the first request.
 func Serve(port *exchange.Port, w *wire.Conn) {
 	c := &conn{port: port, wire: w, in: bufio.NewReaderSize(w, bufferBytes)}
+	c.later = c.serveLater
 	c.serve(c.peek())
 }
 
@@ -47,8 +50,8 @@ func (c *conn) resume() {
 // serve goes on from a wait for a request, until the connection ends or is parked.
 func (c *conn) serve(waitErr error) {
 	for ; waitErr == nil; waitErr = c.await() {
-		if !c.answer() {
-			c.close()
+		rationed, isNow := c.takeUp()
+		if !isNow || !c.answerOrClose(rationed) {
 			return
 		}
 	}
@@ -58,10 +61,26 @@ func (c *conn) serve(waitErr error) {
 	}
 }
 
+// serveLater goes on from a request that has waited for its turn.
+func (c *conn) serveLater(rationed time.Duration) {
+	c.wire.Go(func() {
+		if c.answerOrClose(rationed) {
+			c.serve(c.await())
+		}
+	})
+}
+
+func (c *conn) answerOrClose(rationed time.Duration) (isOpen bool) {
+	isOpen = c.answer(rationed)
+	if !isOpen {
+		c.close()
+	}
+	return isOpen
+}
+
 // answer reports whether another request may follow.
-func (c *conn) answer() bool {
+func (c *conn) answer(rationed time.Duration) bool {
 	w := c.wire
-	rationed := c.takeUp()
 	s := &stream{conn: c}
 	isWhole := s.serve(rationed)
 	switch {
@@ -117,13 +136,14 @@ func (c *conn) close() {
 	c.wire.Slot.Close()
 }
 
-// takeUp has a GET wait for its turn in an overload, before any memory is spent on it.
-func (c *conn) takeUp() time.Duration {
+// takeUp reports false if a GET must wait for its turn. It does so with no goroutine, before any
+// memory is spent on it, and the caller must not touch the connection again.
+func (c *conn) takeUp() (rationed time.Duration, isNow bool) {
 	first, _ := c.in.Peek(1)
 	if first[0] != 'G' {
-		return 0
+		return 0, true
 	}
-	return c.port.TakeUp()
+	return c.port.TakeUpOrQueue(c.later)
 }
 
 // allow sets how long reads may take from now.

@@ -101,8 +101,13 @@ func AskToRetry(w http.ResponseWriter, refusal *object.Refusal) {
 
 // LastAnswer is all of a "not now" in HTTP/1.1, for a connection whose request is not even parsed. Any page may read it.
 func LastAnswer(err error) string {
-	body := Prepare(err).body
-	return "HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nConnection: close\r\nCache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\n" +
+	prepared := Prepare(err)
+	body := prepared.body
+	retry := "Retry-After: 1\r\n"
+	if prepared.refusal.Later {
+		retry += HeaderRetry + ": later\r\n"
+	}
+	return "HTTP/1.1 503 Service Unavailable\r\n" + retry + "Connection: close\r\nCache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\n" +
 		"Content-Type: " + problemType + "\r\nContent-Length: " + body.length + "\r\n\r\n" + string(body.text)
 }
 

@@ -68,14 +68,24 @@ func (s *Server) admit(waiting *queue, begin func(pendingConn)) {
 	batch := leastBatch
 	begun := 0
 	for {
-		n, ok := waiting.next()
+		n, first, ok := waiting.next()
 		if !ok {
 			return
 		}
-		n.slot.FirstBytesCame()
-		n.slot.Hold(s.newcomerBytes() - silentBytes)
-		s.stacks.Go(func() { begin(n) })
-		if s.limiter.Churning() {
+		isRefused := s.refuse(n, first)
+		if needsItsClient(first) && (isRefused || time.Since(n.accepted) > s.lineTime) {
+			line, _ := waiting.line.length()
+			s.rounds.noteLost(n.accepted, line)
+		}
+		if !isRefused {
+			n.slot.FirstBytesCame()
+			n.slot.Hold(s.newcomerBytes() - silentBytes)
+			s.stacks.Go(func() { begin(n) })
+		}
+		if isRefused && !s.rounds.isOverloaded() { // an overloaded box has too little time for a whole line's refusals at once
+			continue
+		}
+		if !isRefused && s.limiter.Churning() {
 			time.Sleep(floodPause)
 			continue
 		}

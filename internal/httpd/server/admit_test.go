@@ -19,6 +19,7 @@ import (
 
 	"harborline.example/tidewater/internal/httpd/connlimit"
 	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/sys/lap"
 )
 
 // aCrowd is a frontend that gives each connection one answer in each of the port's rounds, as a starved box does.
@@ -68,12 +69,12 @@ func (c *aCrowd) Takes(string) bool { return true }
 // TakeUp waits in the runtime's poller. A crowd that only yielded would leave the sockets to the runtime's
 // monitor thread, and a round would have as many answers as a busy machine made that thread wait for.
 func (c *aCrowd) TakeUp() time.Duration {
-	lap, err := newLap()
+	round, err := lap.New()
 	if err != nil {
 		panic(err)
 	}
-	defer lap.close()
-	lap.passByte()
+	defer round.Close()
+	round.Pass()
 	return 0
 }
 

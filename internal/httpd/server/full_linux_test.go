@@ -89,13 +89,14 @@ func isRefused(t *testing.T, conn net.Conn) bool {
 }
 
 func TestNoPortKeepsAReadOrAHandshakeInLineForLongerThanItWaitsForHeaders(t *testing.T) {
-	for text, wantsRefusal := range map[string]bool{get("/"): true, handshakeRecord + "hello": true, putOf(1): false} {
+	const patient = "GET / HTTP/1.1\r\nHost: box\r\nPrefer: wait=60\r\n\r\n"
+	for text, wantsRefusal := range map[string]bool{get("/"): true, patient: true, handshakeRecord + "hello": true, putOf(1): false} {
 		s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 10, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer s.Close()
-		s.rounds = new(rounds)
+		s.rounds = &rounds{Server: s, isOverloaded: func() bool { return false }}
 		io.WriteString(dial(t, s.Addr().String()), text)
 		n := pendingConn{accepted: time.Now().Add(-headerTimeout)}
 		n.tcp, err = s.listener.AcceptTCP()
@@ -111,10 +112,34 @@ func TestNoPortKeepsAReadOrAHandshakeInLineForLongerThanItWaitsForHeaders(t *tes
 		}
 		s.timeouts.Header = 10 * time.Millisecond
 		time.Sleep(5 * s.timeouts.Header) // the kernel's clock is coarse
-		waiting := &queue{limiter: s.limiter, isOverdue: s.isOverdue}
+		waiting := &queue{limiter: s.limiter}
 		waiting.giveSlot(&n)
-		if waiting.setAside(n) != wantsRefusal {
+		if s.refuse(n, []byte(text)) != wantsRefusal {
 			t.Errorf("is %q refused? %v", text, !wantsRefusal)
+		}
+	}
+}
+
+func TestARetryThatIsTurnedAwayUnreadIsToldToAskNoOtherBox(t *testing.T) {
+	for header, want := range map[string]string{"": "", "Tidewater-Try: 2\r\n": "later"} {
+		s, err := Listen("127.0.0.1:0", connlimit.Limits{Connections: 10, Bytes: 1 << 30}, nil, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		client := dial(t, s.Addr().String())
+		request := "GET / HTTP/1.1\r\nHost: box\r\n" + header + "\r\n"
+		io.WriteString(client, request)
+		var n pendingConn
+		n.tcp, err = s.listener.AcceptTCP()
+		if err != nil {
+			t.Fatal(err)
+		}
+		(&queue{limiter: s.limiter}).giveSlot(&n)
+		turnAway(n, []byte(request))
+		answer, err := http.ReadResponse(bufio.NewReader(client), nil)
+		if err != nil || answer.Header.Get("Tidewater-Retry") != want {
+			t.Errorf("with %q it got %v, %v", header, answer, err)
 		}
 	}
 }

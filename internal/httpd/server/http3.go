@@ -8,6 +8,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/httpd/exchange"
 	"harborline.example/tidewater/internal/httpd/h3"
+	"harborline.example/tidewater/internal/sys/lap"
 )
 
 // udpPause is how often a UDP port that is taken is tried again, and one that is no longer wanted is looked at.
@@ -80,12 +81,12 @@ func (s *Server) keepHTTP3(ctx context.Context, port *exchange.Port) {
 // serveHTTP3 returns when ctx ends, or the port is no longer wanted and its last answers have had time to arrive.
 func (s *Server) serveHTTP3(ctx context.Context, port *exchange.Port) error {
 	u := s.http3
-	lap, err := newLap()
+	round, err := lap.New()
 	if err != nil {
 		return err
 	}
-	defer lap.close()
-	turns := &handshakeTurns{Server: s, lap: lap}
+	defer round.Close()
+	turns := &handshakeTurns{Server: s, lap: round}
 	listener, err := h3.Listen(s.addr.String(), h3.Config{
 		Port:      port,
 		Limiter:   s.limiter,
@@ -125,7 +126,7 @@ func (u *HTTP3) await(ctx context.Context, isPolling bool) {
 // handshakeTurns paces QUIC's newcomers as admit does TCP's. It belongs to one goroutine, behind which 1,024 packets may wait.
 type handshakeTurns struct {
 	*Server
-	lap   lap
+	lap   lap.Lap
 	begun int
 }
 
@@ -138,7 +139,7 @@ func (t *handshakeTurns) await() (isAdmitted bool) {
 	if t.limiter.Churning() {
 		time.Sleep(floodPause)
 	} else if t.begun%leastBatch == 0 {
-		t.lap.passByte()
+		t.lap.Pass()
 	}
 	return true
 }

@@ -50,11 +50,13 @@ func TestWritesThatAreLateAtThePortAreTurnedAwayOnlyInAFloodThatIsFailing(t *tes
 			if c.isRefusing {
 				r.refusedAt = time.Now()
 			}
-			waiting.isFloodWrite = r.isFloodWrite
+			r.rounds = r
 			begun := 0
-			for n, open := waiting.next(); open; n, open = waiting.next() {
-				delete(clients, n.tcp)
-				begun++
+			for n, first, open := waiting.next(); open; n, first, open = waiting.next() {
+				if !r.refuse(n, first) {
+					delete(clients, n.tcp)
+					begun++
+				}
 			}
 			if (begun < c.writes) != c.wantRefused {
 				t.Fatalf("%d of %d were begun", begun, c.writes)

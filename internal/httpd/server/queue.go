@@ -21,16 +21,14 @@ const (
 //
 // Requests that say they can wait have a line of their own, and the two lines take turns. It is those requests that come in
 // thousands, since a box holds them. Sorting one costs a tenth of beginning it, so a rider who can't wait is not kept behind them.
+// Both lines have the same deadline. An overloaded box holds no reads, and sorts none.
 type queue struct {
 	limiter *connlimit.Limiter
 	line    *line
 	poller  *poll.Poller
 	patient chan pendingConn
-	// isFloodWrite may be nil.
-	isFloodWrite func(pendingConn, []byte) bool
-	// isOverdue and noteLeft may be nil.
-	isOverdue func(pendingConn) bool
-	noteLeft  func(accepted time.Time)
+	// isOverloaded may be nil.
+	isOverloaded func() bool
 	// patientsTurn is set when the last to be begun was from the other line.
 	patientsTurn bool
 	peeked       [peekBytes]byte
@@ -41,20 +39,24 @@ func newQueue(limiter *connlimit.Limiter, poller *poll.Poller) *queue {
 }
 
 // next gives a connection that has a slot and something to read, or false once the port is closed.
-func (q *queue) next() (pendingConn, bool) {
+// first is what it has sent, and lasts until the next call.
+func (q *queue) next() (n pendingConn, first []byte, found bool) {
 	for {
 		if len(q.patient) > 0 && (q.patientsTurn || q.line.isEmpty()) {
 			q.patientsTurn = false
-			return <-q.patient, true
+			n = <-q.patient
+			first, _ = peek(n.tcp, q.peeked[:])
+			return n, first, true
 		}
-		n, found := q.line.take()
+		n, found = q.line.take()
 		if !found {
-			return n, false
+			return n, nil, false
 		}
 		q.giveSlot(&n)
-		if !q.setAside(n) {
+		first, isSilent := peek(n.tcp, q.peeked[:])
+		if !q.setAside(n, first, isSilent) {
 			q.patientsTurn = true
-			return n, true
+			return n, first, true
 		}
 	}
 }
@@ -66,28 +68,12 @@ func (q *queue) giveSlot(n *pendingConn) {
 	}
 }
 
-// setAside puts a connection in the lobby or in the patient line, if it belongs there. It closes one whose client has given up, or is overdue.
-func (q *queue) setAside(n pendingConn) bool {
-	first, isSilent := peek(n.tcp, q.peeked[:])
+// setAside puts a connection in the lobby or in the patient line, if it belongs there.
+func (q *queue) setAside(n pendingConn, first []byte, isSilent bool) bool {
 	if isSilent {
 		return q.keepInLobby(n)
 	}
-	if time.Since(n.accepted) > staleTime && needsItsClient(first) && hasHungUp(n.tcp) {
-		n.slot.Close()
-		if q.noteLeft != nil {
-			q.noteLeft(n.accepted)
-		}
-		return true
-	}
-	if q.isOverdue != nil && q.isOverdue(n) && needsItsClient(first) && !saysItCanWait(first) {
-		turnAway(n, first)
-		return true
-	}
-	if q.isFloodWrite != nil && q.isFloodWrite(n, first) {
-		turnAway(n, first)
-		return true
-	}
-	if !saysItCanWait(first) || len(q.patient) == cap(q.patient) {
+	if !saysItCanWait(first) || len(q.patient) == cap(q.patient) || q.isOverloaded != nil && q.isOverloaded() {
 		return false
 	}
 	n.slot.WaitsForBox(true)

@@ -33,7 +33,7 @@ func TestRequestsThatCanWaitTakeTurnsWithThoseThatCannot(t *testing.T) {
 
 	var begun strings.Builder
 	for range arrivals {
-		n, _ := waiting.next()
+		n, _, _ := waiting.next()
 		begun.WriteRune(kinds[n.tcp])
 	}
 	if begun.String() != "RwRwRwww" {

@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"harborline.example/tidewater/internal/httpd/exchange"
+	"harborline.example/tidewater/internal/sys/lap"
 )
 
 const (
@@ -24,6 +27,8 @@ const (
 	// The kernel's queue for a full port has fullBacklog places. Otherwise it has as many as the system allows.
 	fullBacklog  = 16 * leastBatch
 	usualBacklog = 1<<16 - 1
+	// Batches stay small while a port that is outrun keeps the riders who are connected waiting for crowdedWait.
+	crowdedWait = 250 * time.Millisecond
 	// outrunLine newcomers may wait at a port that is outrun, which is a few batches.
 	outrunLine = 8 * leastBatch
 )
@@ -34,24 +39,28 @@ const (
 // the riders that it has, refuses newcomers at a bounded rate, and leaves the kernel to drop the rest of a flood, which is free.
 type rounds struct {
 	*Server
-	lap
+	lap        lap.Lap
 	isFull     atomic.Bool
 	relent     *time.Timer
 	lateWrites lateWrites
+	// takeUp and isOverloaded are the port's TakeUpNewcomers and IsOverloaded.
+	takeUp       func() time.Duration
+	isOverloaded func() bool
 	// refusedAt is the end of the last round in which most answers were refusals.
 	refusedAt time.Time
 	// isOutrun is set while the port is full of more newcomers than it can even refuse.
 	isOutrun atomic.Bool
-	// Newcomers were found to have given up from firstLeftAt to lastLeftAt, with no long gap.
-	firstLeftAt, lastLeftAt time.Time
+	// Newcomers were lost from firstLostAt, when the line had firstLostLine, to lastLostAt, with no long gap.
+	firstLostAt, lastLostAt time.Time
+	firstLostLine           int
 }
 
-func newRounds(s *Server) (*rounds, error) {
-	lap, err := newLap()
+func newRounds(s *Server, port *exchange.Port) (*rounds, error) {
+	own, err := lap.New()
 	if err != nil {
 		return nil, err
 	}
-	r := &rounds{Server: s, lap: lap}
+	r := &rounds{Server: s, lap: own, takeUp: port.TakeUpNewcomers, isOverloaded: port.IsOverloaded}
 	r.relent = time.AfterFunc(fullTime, func() {
 		r.isOutrun.Store(false)
 		r.setFull(false)
@@ -61,17 +70,15 @@ func newRounds(s *Server) (*rounds, error) {
 
 func (r *rounds) close() {
 	r.relent.Stop()
-	r.lap.close()
+	r.lap.Close()
 }
 
 // await lets one round go by after some newcomers, and says how many may be begun next.
 func (r *rounds) await(newcomers int) (batch int) {
 	began := time.Now()
 	servedBefore, refusedBefore := r.limiter.Answers()
-	r.passByte()
-	if r.isOutrun.Load() {
-		r.yieldToRiders(servedBefore+refusedBefore, newcomers)
-	}
+	r.lap.Pass()
+	isCrowded := r.takeUp() > crowdedWait && r.isOutrun.Load()
 	served, refused := r.limiter.Answers()
 	served -= servedBefore
 	refused -= refusedBefore
@@ -89,35 +96,23 @@ func (r *rounds) await(newcomers int) (batch int) {
 	if isFull {
 		r.stayFull()
 	}
-	if r.isOutrun.Load() {
+	if isCrowded {
 		return leastBatch
 	}
 	return batch
 }
 
-// yieldToRiders lets more rounds go by, until the older connections have had their share of
-// answers, or want no more. More newcomers would only make all of them wait until they leave.
-func (r *rounds) yieldToRiders(answersBefore uint64, newcomers int) {
-	for last := answersBefore; ; r.passByte() {
-		served, refused := r.limiter.Answers()
-		answers := served + refused
-		if answers == last || answers-answersBefore >= uint64(crowding*newcomers) {
-			return
-		}
-		last = answers
-	}
-}
-
-// noteLeft takes word that a newcomer gave up in line. Those of one burst may, and the rest then get
-// in. But if it came after the first had given up, at a box that is refusing reads too, the flood
-// is a lasting one, and closing those who have left would take a third of the box's time.
-func (r *rounds) noteLeft(accepted time.Time) {
+// noteLost takes word that a newcomer gave up in line, or was over lineTime late, and how many are still there. Those of one
+// burst may be, and the rest then get in. But if it came after the first was lost, at a box that is refusing reads too, and the
+// line is no shorter, the flood is a lasting one. Closing those who are lost would then take a third of the box's time.
+func (r *rounds) noteLost(accepted time.Time, line int) {
 	now := time.Now()
-	if now.Sub(r.lastLeftAt) >= fullTime {
-		r.firstLeftAt = now
+	if now.Sub(r.lastLostAt) >= fullTime {
+		r.firstLostAt = now
+		r.firstLostLine = line
 	}
-	r.lastLeftAt = now
-	if accepted.After(r.firstLeftAt) && now.Sub(r.refusedAt) < refusingTime {
+	r.lastLostAt = now
+	if accepted.After(r.firstLostAt) && line >= r.firstLostLine && r.isOverloaded() {
 		r.isOutrun.Store(true)
 		r.stayFull()
 	}
@@ -131,7 +126,7 @@ func (r *rounds) stayFull() {
 // hasNoRoom reports whether a line of so many newcomers must take no more. A port that was outrun
 // stays so for as long as its short line keeps filling.
 func (r *rounds) hasNoRoom(line int) bool {
-	if r.isOutrun.Load() && line >= outrunLine {
+	if line >= outrunLine && r.isOutrun.Load() {
 		r.stayFull()
 		return true
 	}

@@ -56,7 +56,7 @@ func TestAPortIsFullWhileItsRidersTakeAllItsTimeAndNoLonger(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- s.Serve(t.Context(), laborious{}) }()
 	t.Cleanup(func() { <-stopped })
-	r, err := newRounds(s)
+	r, err := newRounds(s, new(exchange.Port))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,14 +88,17 @@ func TestARefusingPortKeepsItsLineShortOnceNewcomersKeepGivingUpInIt(t *testing.
 	}
 	defer s.Close()
 	synctest.Test(t, func(t *testing.T) {
-		r, err := newRounds(s)
+		r, err := newRounds(s, new(exchange.Port))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer r.close()
+		line := fullLine
+		growth := 0
 		leaveFor := func(length time.Duration) {
 			for began := time.Now(); time.Since(began) < length; time.Sleep(fullTime / 2) {
-				r.noteLeft(time.Now().Add(-2 * time.Second))
+				r.noteLost(time.Now().Add(-2*time.Second), line)
+				line += growth
 			}
 		}
 		leaveFor(3 * time.Second)
@@ -103,7 +106,14 @@ func TestARefusingPortKeepsItsLineShortOnceNewcomersKeepGivingUpInIt(t *testing.
 			t.Error("a flood at a box that refuses nothing shortened the line")
 		}
 		time.Sleep(fullTime)
-		r.refusedAt = time.Now()
+		r.isOverloaded = func() bool { return true }
+		growth = -1
+		leaveFor(5 * time.Second)
+		if r.hasNoRoom(fullLine) {
+			t.Error("a line that was shrinking was cut short")
+		}
+		time.Sleep(fullTime)
+		growth = 0
 		leaveFor(2 * time.Second)
 		if r.hasNoRoom(fullLine) {
 			t.Error("one burst shortened the line")

@@ -54,6 +54,9 @@ func (c *Conn) OnResume(resume func()) {
 	context.AfterFunc(c.Slot.Kept, c.watch.Fire)
 }
 
+// Go runs a job on one of the port's goroutines.
+func (c *Conn) Go(job func()) { c.parking.stacks.Go(job) }
+
 // Unpark resumes the connection, if it is parked. Any goroutine may call it.
 func (c *Conn) Unpark() { c.watch.Fire() }
 

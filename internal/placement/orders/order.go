@@ -78,7 +78,7 @@ func (r *standingOrder) parent() roster.Box {
 // openLocked begins an order. It returns nil if the box has too many, or the series' publisher is unknown.
 func (o *StandingOrders) openLocked(id object.Series, reason string) *standingOrder {
 	root, ok := o.rootOfLocked(id)
-	if !ok || len(o.orders) >= maxOrders {
+	if !ok || len(o.orders) >= maxOrders || o.isSparedLocked(root) {
 		return nil
 	}
 	r := &standingOrder{id: id, root: root, series: o.seriesLocked(id), opened: o.now(), shunned: map[roster.Box]time.Duration{}}
@@ -88,6 +88,12 @@ func (o *StandingOrders) openLocked(id object.Series, reason string) *standingOr
 	o.callSoonLocked(r)
 	o.nudge()
 	return r
+}
+
+// isSparedLocked reports whether the box stays out of the trees of a root's series. One that is short of CPU would
+// pay for every version, read or not, and would pass each on late. Its readers fetch what they want.
+func (o *StandingOrders) isSparedLocked(root roster.Member) bool {
+	return root.Box != o.self.Box && o.host.IsShortOfCPU()
 }
 
 func (o *StandingOrders) decideLocked(rule placement.Rule, r *standingOrder, reason string) {
@@ -108,6 +114,9 @@ func (o *StandingOrders) callSoonLocked(r *standingOrder) {
 func (o *StandingOrders) isNeededLocked(r *standingOrder, now time.Duration) (isNeeded bool, reason string) {
 	if !r.series.isGoing(now) && now-r.opened >= leastRenewalPeriod { // a site-mate may have had the ledger's news first
 		return false, "nothing more is being published"
+	}
+	if o.isSparedLocked(r.root) {
+		return false, "the box is short of CPU"
 	}
 	if slices.ContainsFunc(r.children, func(c child) bool { return c.Site == o.self.Site || r.root.Box == o.self.Box }) {
 		return true, ""

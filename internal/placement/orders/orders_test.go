@@ -408,3 +408,27 @@ func TestNoOrderIsPlacedWhileItsChanceDoesNotPayThePrice(t *testing.T) {
 		mustHaveBeenSent(t, w.boxes[0].stream(2, readers), readers)
 	})
 }
+
+func TestAStarvedBoxLeavesItsTreesAndTheRestAreStillSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newTown(t, 20, 1)
+		root := w.boxes[0]
+		root.stream(8, w.boxes)
+		starved := w.boxes[2:8]
+		for _, b := range starved {
+			b.isStarved.Store(true)
+		}
+		root.stream(8, w.boxes)
+		w.takeCounts()
+		mustHaveBeenSent(t, root.stream(2, w.boxes), w.boxes[8:])
+		into, _ := w.takeCounts()
+		for _, b := range starved {
+			if bytes := into[b.net.Self().Site]; bytes > 0 {
+				t.Errorf("%s was sent %d bytes", b.name(), bytes)
+			}
+			b.isStarved.Store(false)
+		}
+		root.stream(8, w.boxes)
+		mustHaveBeenSent(t, root.stream(1, w.boxes), w.boxes)
+	})
+}

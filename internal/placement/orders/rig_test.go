@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +55,7 @@ type box struct {
 	expeditedAt time.Time
 	shortenings int
 	leastChance float64
+	isStarved   atomic.Bool
 	delivered   map[object.Version]int64
 	fetched     []object.Version
 }
@@ -108,6 +110,7 @@ func (b *box) name() roster.Box                       { return b.net.Self().Box 
 func (b *box) Roster() *roster.Roster                 { return b.members }
 func (b *box) WatchApart(watcher func(ledger.Change)) { b.watcher = watcher }
 func (*box) Newest(object.Name) (object.Record, bool) { return object.Record{}, false }
+func (b *box) IsShortOfCPU() bool                     { return b.isStarved.Load() }
 func (*box) Note(placement.Decision)                  {}
 
 func (*box) Ticket(lifetime time.Duration) ledger.Ticket {

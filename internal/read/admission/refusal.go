@@ -16,6 +16,8 @@ var (
 	// ErrSiteShed is ErrShed at a box whose site-mates are refusing reads too.
 	ErrSiteShed = object.RefuseUntilLater(
 		"this site's boxes have more to do than they can; try again later")
+
+	errCalledOff = object.Refuse(object.NotNow, "the read was called off")
 )
 
 // IsShed reports whether err is ErrShed or ErrSiteShed.

@@ -1,17 +1,6 @@
 package admission
 
-import (
-	"context"
-	"testing"
-	"testing/synctest"
-	"time"
-
-	"harborline.example/tidewater/internal/api"
-)
-
-func try(t *testing.T, n int) context.Context {
-	return context.WithValue(t.Context(), api.TryKey{}, n)
-}
+import "testing"
 
 func TestARefusalSaysLaterOnlyWhileSiteMatesAreRefusingToo(t *testing.T) {
 	g := new(Gate)
@@ -39,56 +28,4 @@ func TestARefusalSaysLaterOnlyWhileSiteMatesAreRefusingToo(t *testing.T) {
 	if err := g.Refuse(try(t, lastTry)); err != ErrSiteShed {
 		t.Errorf("a third try got: %v", err)
 	}
-}
-
-func TestInALastingOverloadARetryIsRefusedWhereAFirstTryQueues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := full(t)
-		if err := g.Screen(try(t, 2), clipBytes); err != nil {
-			t.Errorf("in a passing overload, a retry got: %v", err)
-		}
-		g.shedding.Store(true)
-		if g.Screen(try(t, 1), clipBytes) != nil || g.Screen(try(t, 2), clipBytes) == nil {
-			t.Error("a retry was not refused first")
-		}
-	})
-}
-
-func TestAReadWhoseClientLeftWhileItQueuedIsNotBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := full(t)
-		verdict := make(chan error)
-		go func() { verdict <- g.Enter(context.WithValue(t.Context(), Left{}, true), clipBytes) }()
-		time.Sleep(pause)
-		g.Leave()
-		if <-verdict == nil {
-			t.Fatal("it was begun")
-		}
-		if err := g.Enter(t.Context(), clipBytes); err != nil {
-			t.Errorf("its place was not given up: %v", err)
-		}
-	})
-}
-
-func TestRetriesGetNoPlaceWhileFirstTriesAreRefusedAndDoNotProlongThat(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := full(t)
-		for range leastLimit {
-			g.Leave()
-		}
-		g.shedding.Store(true)
-		if g.Screen(context.WithValue(t.Context(), Unread{}, 2*tooLate), clipBytes) == nil {
-			t.Fatal("a late read was not refused")
-		}
-		if g.Screen(try(t, 1), clipBytes) != nil || g.Screen(try(t, 2), clipBytes) == nil {
-			t.Error("a free place was not kept for a first try")
-		}
-		for began := time.Now(); time.Since(began) <= calmSpell+tick; time.Sleep(tick) {
-			_ = g.Screen(try(t, 2), clipBytes)
-			g.Adjust(0)
-		}
-		if g.Limited() {
-			t.Error("retries kept the limit")
-		}
-	})
 }

@@ -9,8 +9,8 @@ import (
 // Over HTTP/3 the box sends each packet itself, which is most of a read's CPU. And it sends a connection only ten each
 // time that it gets to run, so a late box can have a long backlog on a few connections, and little lag to show for it.
 
-// longestSend is the most that an answer keeps its place for. One that takes longer is waiting for its client, and not for the CPU.
-const longestSend = 2 * time.Second
+// In an overload a connection's unsent answers may take mostSendingRounds between them, for each ten packets.
+const mostSendingRounds = 50 * time.Millisecond
 
 // SendingKey is a context key. Its value is a *Sending, unless the kernel sends the answer.
 type SendingKey struct{}
@@ -35,7 +35,7 @@ func (g *Gate) isBackedUpLocked(ctx context.Context) bool {
 		return false
 	}
 	sending := sendingOf(ctx)
-	return sending != nil && time.Duration(sending.Reads.Load())*g.Clock.Lag() > targetLag/2
+	return sending != nil && time.Duration(sending.Reads.Load())*g.pace.round > mostSendingRounds
 }
 
 // countUntilSent is for a read that has not been refused at once.
@@ -44,18 +44,4 @@ func countUntilSent(ctx context.Context) {
 		sending.Reads.Add(1)
 		context.AfterFunc(sending.Unsent, func() { sending.Reads.Add(-1) })
 	}
-}
-
-// LeaveOnceSent is Leave for a read that has found its first bytes. It never waits.
-func (g *Gate) LeaveOnceSent(ctx context.Context) {
-	sending := sendingOf(ctx)
-	if sending == nil || !g.Limited() {
-		g.Leave()
-		return
-	}
-	bounded, cancel := context.WithTimeout(sending.Unsent, longestSend)
-	context.AfterFunc(bounded, func() {
-		cancel()
-		g.Leave()
-	})
 }

@@ -7,38 +7,36 @@ import (
 
 // A box may be short of CPU for another reason than its reads: its host gives it little, or it is
 // catching up. Refusing a few reads then frees next to nothing, and each comes back as several tries.
-// So the gate holds up and refuses none while so few are offered that they can't be the load.
+// So reads need no turn while so few are offered that they can't be the load. They do need places.
 
 const (
-	// Trickle is so many small reads a second as take a few hundredths of a core.
-	Trickle = 100
+	// trickle is so many small reads a second as take a few hundredths of a core.
+	trickle = 100
 	// A read counts once more for each bytesPerRead, which cost as much to fetch and send as it does to begin.
 	bytesPerRead = 64 << 10
 	// offeredMemory is the time over which the rate is averaged.
 	offeredMemory = 2 * time.Second
 )
 
-// offered is the reads that have lately come to the gate. The zero value has seen none.
-type offered struct {
-	reads float64 // as of at
-	at    time.Time
+// A rate counts events, and forgets them over some time. The zero value has seen none.
+type rate struct {
+	events float64 // as of at
+	at     time.Time
 }
 
-func (o *offered) add(bytes int64, now time.Time) {
-	o.reads = o.perSecond(now)*offeredMemory.Seconds() + 1 + float64(bytes/bytesPerRead)
-	o.at = now
+func (r *rate) add(events float64, now time.Time, memory time.Duration) {
+	r.events = r.perSecond(now, memory)*memory.Seconds() + events
+	r.at = now
 }
 
-func (o *offered) perSecond(now time.Time) float64 {
-	return o.reads * math.Exp(-now.Sub(o.at).Seconds()/offeredMemory.Seconds()) / offeredMemory.Seconds()
+func (r *rate) perSecond(now time.Time, memory time.Duration) float64 {
+	return r.events * math.Exp(-now.Sub(r.at).Seconds()/memory.Seconds()) / memory.Seconds()
 }
 
-func (g *Gate) isTrickleLocked() bool { return g.offered.perSecond(time.Now()) < g.Trickle }
+func (g *Gate) noteOfferedLocked(read Read) {
+	g.offered.add(1+float64(read.Bytes/bytesPerRead), time.Now(), offeredMemory)
+}
 
-// hasFloodDwindledLocked reports whether a lasting overload has been only a trickle for a calmSpell. Call it at each Adjust.
-func (g *Gate) hasFloodDwindledLocked() bool {
-	if !g.Shedding() || !g.isTrickleLocked() {
-		g.dwindledAt = time.Now()
-	}
-	return time.Since(g.dwindledAt) >= calmSpell
+func (g *Gate) isTrickleLocked() bool {
+	return g.offered.perSecond(time.Now(), offeredMemory) < trickle
 }

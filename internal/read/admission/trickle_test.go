@@ -7,40 +7,43 @@ import (
 	"time"
 )
 
-// offerLate offers a box that is always late so many reads a second for 10 s. Each has lain for 2 s, and takes 3 s.
-// It returns how many of the last second's were refused.
-func offerLate(t *testing.T, g *Gate, perSecond int, bytes int64) (refused int64) {
-	late := context.WithValue(t.Context(), Unread{}, 2*pause)
-	for range 10 {
-		before := g.Shed()
-		for range perSecond {
-			g.Adjust(time.Second)
-			go func() {
-				if g.Enter(late, bytes) == nil {
-					time.AfterFunc(3*time.Second, g.Leave)
-				}
-			}()
-			time.Sleep(time.Second / time.Duration(perSecond))
-		}
-		refused = g.Shed() - before
+// late is a box whose rounds take a second, for some other reason than its reads. Those take 3 s.
+func late(t *testing.T) *box {
+	b := newBox(t, 0, 0, 3*time.Second)
+	b.AwaitRound = func() { time.Sleep(time.Second) }
+	return b
+}
+
+// offerLate offers so many reads a second for 10 s, each of which has lain for 2 s. It returns how many were refused.
+func (b *box) offerLate(perSecond int, bytes int64) (refused int64) {
+	lain := context.WithValue(b.t.Context(), Unread{}, 2*time.Second)
+	before := b.Shed()
+	for range 10 * perSecond {
+		read := b.miss(bytes)
+		go func() {
+			if b.Enter(lain, read) == nil {
+				time.AfterFunc(b.trip, func() { b.Leave(read) })
+			}
+		}()
+		time.Sleep(time.Second / time.Duration(perSecond))
 	}
-	return refused
+	return b.Shed() - before
 }
 
 func TestABoxThatIsLateForAnotherReasonRefusesNoneOfAFewReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gate{Clock: new(stoppedClock), Trickle: Trickle}
-		offerLate(t, g, Trickle/2, 10_000)
-		if g.Shed() > 0 || g.Shedding() {
-			t.Errorf("it refused %d reads; shedding: %v", g.Shed(), g.Shedding())
+		b := late(t)
+		defer time.Sleep(time.Minute)
+		if refused := b.offerLate(trickle*9/10, tileBytes); refused > 0 || b.Shedding() {
+			t.Errorf("it refused %d reads; shedding: %v", refused, b.Shedding())
 		}
 	})
 }
 
 func TestAFewLargeReadsAreNoTrickle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gate{Clock: new(stoppedClock), Trickle: Trickle}
-		if refused := offerLate(t, g, 10, filmBytes); refused == 0 {
+		defer time.Sleep(time.Minute)
+		if late(t).offerLate(10, filmBytes) == 0 {
 			t.Error("it refused none")
 		}
 	})
@@ -48,12 +51,14 @@ func TestAFewLargeReadsAreNoTrickle(t *testing.T) {
 
 func TestRefusalsEndWhenAFloodDwindlesThoughTheBoxStaysLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := &Gate{Clock: new(stoppedClock), Trickle: Trickle}
-		if refused := offerLate(t, g, 5*Trickle, 10_000); refused < 4*Trickle {
-			t.Errorf("in the flood it refused only %d reads a second", refused)
+		b := late(t)
+		defer time.Sleep(time.Minute)
+		if refused := b.offerLate(5*trickle, tileBytes); refused < 40*trickle {
+			t.Errorf("in the flood it refused only %d reads", refused)
 		}
-		if refused := offerLate(t, g, Trickle/2, 10_000); refused > 0 || g.Shedding() {
-			t.Errorf("afterwards it refused %d reads a second; shedding: %v", refused, g.Shedding())
+		b.offerLate(trickle/2, tileBytes)
+		if refused := b.offerLate(trickle/2, tileBytes); refused > 0 || b.Shedding() {
+			t.Errorf("afterwards it refused %d reads; shedding: %v", refused, b.Shedding())
 		}
 	})
 }

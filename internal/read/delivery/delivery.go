@@ -29,6 +29,9 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
+// A box whose work waits longLag for the CPU puts off whatever it can.
+const longLag = 100 * time.Millisecond
+
 // A Catalog is what delivery needs of the ledger.
 type Catalog interface {
 	read.Catalog
@@ -76,7 +79,8 @@ func Open(cfg Config) *Delivery {
 		cfg.Liveness = new(liveness.Detector)
 	}
 	clock := &cfg.Liveness.Clock
-	gate := &admission.Gate{Clock: clock, Trickle: admission.Trickle}
+	gate := &admission.Gate{Clock: clock}
+	isOverloaded := func() bool { return clock.Lag() > longLag || gate.IsShortOfCPU() }
 	d := &Delivery{floor: cfg.Floor, scent: scent.New(cfg.Net, cfg.Catalog.Roster)}
 	d.Locator = locate.New(locate.Config{
 		Net: cfg.Net, Catalog: cfg.Catalog, Has: copies.Has, Kept: cfg.Kept.Seek, Nearby: d.scent.Nearby, Leads: d.scent.Leads, Liveness: cfg.Liveness,
@@ -88,13 +92,13 @@ func Open(cfg Config) *Delivery {
 	d.Engine = engine.New(engine.Config{
 		Orders: cfg.Orders,
 		Net:    cfg.Net, Catalog: cfg.Catalog, Disk: cfg.Notes, Cache: copies, Budget: cfg.Budget, Scent: d.scent, Locator: d.Locator,
-		Overloaded: gate.Limited, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
+		Overloaded: isOverloaded, Scales: placement.Scales{Idle: cfg.IdleAfter}, Seed: rand.Uint64(),
 	})
 	d.Fetcher = fetch.New(fetch.Config{
 		Orders: cfg.Orders,
 		Clock:  clock,
 		Kept:   cfg.Kept,
-		Net:    cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Admission: gate, Locator: d.Locator,
+		Net:    cfg.Net, Catalog: cfg.Catalog, Cache: copies, Scent: d.scent, Placement: d.Engine, Overloaded: isOverloaded, Locator: d.Locator,
 	})
 	d.Reader = read.New(read.Config{Catalog: cfg.Catalog, Fetcher: d.Fetcher, Locator: d.Locator, Gate: gate, Clock: clock})
 	if cfg.Orders != nil {
@@ -110,7 +114,7 @@ func (d *Delivery) Attach(custody engine.Custody) { d.Engine.Attach(d.Fetcher, c
 func (d *Delivery) Run(ctx context.Context) error {
 	var parts sync.WaitGroup
 	parts.Go(func() { d.scent.Run(ctx) })
-	parts.Go(func() { d.Reader.Clock.Run(ctx, d.Reader.Gate.Adjust) })
+	parts.Go(func() { d.Reader.Clock.Run(ctx, func(time.Duration) bool { return d.Reader.Gate.Shedding() }) })
 	parts.Go(func() { d.Fetcher.Cache.Run(ctx) })
 	parts.Go(func() { d.Fetcher.Run(ctx) })
 	if d.Engine.Orders != nil {

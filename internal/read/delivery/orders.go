@@ -29,4 +29,6 @@ func (h ordersHost) Speed() float64 {
 
 func (h ordersHost) Affords(chance float64, bytes int64) bool { return h.Engine.Affords(chance, bytes) }
 
+func (h ordersHost) IsShortOfCPU() bool { return h.Reader.Gate.IsShortOfCPU() }
+
 func (h ordersHost) Note(d placement.Decision) { h.Engine.Note(d) }

@@ -2,6 +2,7 @@ package delivery_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,84 +12,78 @@ import (
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read"
 	"harborline.example/tidewater/internal/read/admission"
+	"harborline.example/tidewater/internal/read/delivery"
 	"harborline.example/tidewater/internal/read/locate"
+	"harborline.example/tidewater/internal/read/version"
+	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// An overloadedFetcher sheds every read until it is relieved.
-type overloadedFetcher struct {
-	read.Fetcher
-	relieved atomic.Bool
-	shed     atomic.Int64
-}
-
-func (f *overloadedFetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
-	if f.relieved.Load() {
-		return f.Fetcher.Read(ctx, want, patience)
+// starve makes a box short of CPU until the returned function is called: its rounds take a second, and hits flood it.
+func (r *rig) starve(at roster.Box) (feed func()) {
+	gate := r.boxes[at].Reader.Gate
+	starving, stop := context.WithCancel(r.t.Context())
+	gate.AwaitRound = func() { sleep.For(starving, time.Second) }
+	var flood sync.WaitGroup
+	flood.Go(func() {
+		for sleep.For(starving, 5*time.Millisecond) {
+			flood.Go(func() { _ = gate.Enter(starving, admission.Read{Bytes: 10 * mb}) })
+		}
+	})
+	for !gate.IsShortOfCPU() {
+		time.Sleep(time.Second)
 	}
-	f.shed.Add(1)
-	return buffer.Bytes{}, "", nil, admission.ErrShed
+	return func() {
+		stop()
+		flood.Wait()
+		time.Sleep(2 * time.Second)
+	}
 }
 
-func TestPatientReadsThatWereShedAddNothingToTheOverloadAndEndWithIt(t *testing.T) {
-	const (
-		reads      = 500
-		overloaded = 10 * time.Second
-	)
+// Holding it would add its interim answers and its next tries to the overload.
+func TestAPatientReadThatIsShedIsRefusedAndNotHeld(t *testing.T) {
+	const reads = 500
 	scenario(t, line(3, 2), func(r *rig) {
-		rec := r.publish("b/page", kb, "a0", "b0")
-		reader := r.boxes["c0"].Reader
-		fetcher := &overloadedFetcher{Fetcher: reader.Fetcher}
-		reader.Fetcher = fetcher
+		var names []object.Name
+		for i := range reads {
+			names = append(names, r.publish(object.Name(fmt.Sprint("b/", i)), kb, "a0").Name)
+		}
+		time.Sleep(time.Hour) // until they are no longer news
+		feed := r.starve("c0")
 		var reading sync.WaitGroup
-		for range reads {
+		var shed atomic.Int64
+		for _, name := range names {
 			reading.Go(func() {
-				o := r.try("c0", api.Query{Name: rec.Name, Patience: time.Minute})
-				if o.err != nil {
-					t.Error(o.err)
+				o := r.try("c0", api.Query{Name: name, Patience: time.Minute})
+				if o.err != nil && !admission.IsShed(o.err) || o.wait > 3*time.Second {
+					t.Errorf("after %v: %v", o.wait, o.err)
+				} else if o.err != nil {
+					shed.Add(1)
 				}
 			})
 		}
-
-		time.Sleep(overloaded)
-		again := fetcher.shed.Load() - reads
-		if again > reads {
-			t.Errorf("%d held reads tried %d more times", reads, again)
-		}
-
-		fetcher.relieved.Store(true)
-		relieved := time.Now()
 		reading.Wait()
-		if time.Since(relieved) > time.Second {
-			t.Errorf("the last was answered %v after the overload had ended", time.Since(relieved))
+		if shed.Load() < reads/2 {
+			t.Errorf("only %d of %d were shed", shed.Load(), reads)
 		}
+		feed()
+		r.get("c0", names[0])
 	})
 }
 
-// startShedding puts a box's gate in a lasting overload, for the next two seconds.
-func startShedding(t *testing.T, gate *admission.Gate) {
-	gate.Adjust(time.Second)
-	gate.Adjust(time.Second)
-	if gate.Screen(context.WithValue(t.Context(), admission.Unread{}, 2*time.Second), mb) == nil {
-		t.Fatal("the gate does not shed")
-	}
-}
-
 // All that a box still holds when an overload ends stands between it and its usual waits.
-func TestAnOverloadedBoxHoldsOnlyItsNewestFewReadsAndNoRetry(t *testing.T) {
+func TestAnOverloadedBoxHoldsOnlyItsNewestFewReads(t *testing.T) {
 	const reads = 1000
 	scenario(t, line(3, 2), func(r *rig) {
 		rec := r.publish("b/page", kb, "a0", "b0")
-		reader := r.boxes["c0"].Reader
-		fetcher := &overloadedFetcher{Fetcher: reader.Fetcher}
-		reader.Fetcher = fetcher
-		startShedding(r.t, reader.Gate)
-		q := api.Query{Name: rec.Name, Patience: time.Minute}
+		time.Sleep(time.Hour)
+		r.world.IsolateSites("c")
 		var reading sync.WaitGroup
 		served := make(chan int, reads)
 		for i := range reads {
 			reading.Go(func() {
-				if o := r.try("c0", q); o.err == nil {
+				if o := r.try("c0", api.Query{Name: rec.Name, Patience: time.Minute}); o.err == nil {
 					served <- i
 				} else if !admission.IsShed(o.err) {
 					t.Error(o.err)
@@ -96,13 +91,11 @@ func TestAnOverloadedBoxHoldsOnlyItsNewestFewReadsAndNoRetry(t *testing.T) {
 			})
 			time.Sleep(time.Millisecond)
 		}
-		began := time.Now()
-		_, err := reader.Open(context.WithValue(r.t.Context(), api.TryKey{}, 2), q)
-		if !admission.IsShed(err) || time.Since(began) > 0 {
-			t.Errorf("a retry got %v, after %v", err, time.Since(began))
-		}
-
-		fetcher.relieved.Store(true)
+		time.Sleep(15 * time.Second)
+		feed := r.starve("c0")
+		time.Sleep(time.Second)
+		feed()
+		r.world.Heal()
 		reading.Wait()
 		if len(served) != 64 {
 			t.Errorf("it held %d of %d reads", len(served), reads)
@@ -111,6 +104,82 @@ func TestAnOverloadedBoxHoldsOnlyItsNewestFewReadsAndNoRetry(t *testing.T) {
 			if i := <-served; i < reads-100 {
 				t.Errorf("it held read %d of %d", i, reads)
 			}
+		}
+	})
+}
+
+// A stuckLedger has heard of entries that never come.
+type stuckLedger struct{ delivery.Catalog }
+
+func (stuckLedger) Fresh(context.Context) bool   { return false }
+func (l stuckLedger) Advertised() object.Version { return l.Position() + 1 }
+
+func TestOnlySoManyReadsWaitForTheLedgerAndTheRestAreRefusedAtOnce(t *testing.T) {
+	const (
+		room  = 4096
+		extra = 100
+	)
+	l := line(2, 1)
+	l.ledger = func(_ roster.Box, c delivery.Catalog) delivery.Catalog { return stuckLedger{c} }
+	scenario(t, l, func(r *rig) {
+		rec := r.publish("b/page", kb, "a0")
+		var reading sync.WaitGroup
+		var atOnce atomic.Int64
+		for range room + extra {
+			reading.Go(func() {
+				if o := r.try("a0", api.Query{Name: rec.Name}); admission.IsShed(o.err) && o.wait < time.Second {
+					atOnce.Add(1)
+				} else if o.wait > version.VisibleIn {
+					t.Errorf("a read waited %v", o.wait)
+				}
+			})
+		}
+		reading.Wait()
+		if atOnce.Load() != extra {
+			t.Errorf("%d of %d were refused at once", atOnce.Load(), room+extra)
+		}
+	})
+}
+
+// A silentFetcher counts the reads that reach it, and brings them nothing.
+type silentFetcher struct {
+	read.Fetcher
+	reads atomic.Int64
+}
+
+func (f *silentFetcher) Read(ctx context.Context, _ locate.Want, _ time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+	f.reads.Add(1)
+	<-ctx.Done()
+	return buffer.Bytes{}, "", nil, ctx.Err()
+}
+
+func TestOnlySoManyMissesReachTheFetcherAndTheirPlacesComeBack(t *testing.T) {
+	const (
+		places = 2048
+		reads  = 3000
+	)
+	scenario(t, line(2, 1), func(r *rig) {
+		var names []object.Name
+		for i := range reads {
+			rec := r.publish(object.Name(fmt.Sprint("b/", i)), 10)
+			r.name(rec, "a0")
+			names = append(names, rec.Name)
+		}
+		reader := r.boxes["b0"].Reader
+		fetcher := &silentFetcher{Fetcher: reader.Fetcher}
+		reader.Fetcher = fetcher
+		for range 2 {
+			riders, leave := context.WithTimeout(r.t.Context(), 3*time.Second)
+			var reading sync.WaitGroup
+			for _, name := range names {
+				reading.Go(func() { _, _ = reader.Open(riders, api.Query{Name: name}) })
+			}
+			reading.Wait()
+			leave()
+			if reached := fetcher.reads.Swap(0); reached != places {
+				t.Errorf("%d of %d misses reached the fetcher", reached, reads)
+			}
+			time.Sleep(time.Minute)
 		}
 	})
 }
@@ -185,44 +254,6 @@ func TestHeldWatchesCostNothingUntilTheirOwnNameChanges(t *testing.T) {
 		watching.Wait()
 		if time.Since(published) > 200*time.Millisecond {
 			t.Errorf("the last watch was answered after %v", time.Since(published))
-		}
-	})
-}
-
-// A stuckFetcher is an overloadedFetcher whose reads of one version then wait for another box.
-type stuckFetcher struct {
-	overloadedFetcher
-	far      object.Version
-	answered chan struct{}
-}
-
-func (f *stuckFetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
-	if f.relieved.Load() && want.Record.Version == f.far {
-		<-f.answered
-	}
-	return f.overloadedFetcher.Read(ctx, want, patience)
-}
-
-func TestAShedReadThatGetsNoTurnIsNotRefusedOnceTheOverloadHasEnded(t *testing.T) {
-	scenario(t, line(3, 2), func(r *rig) {
-		far := r.publish("b/far", kb, "a0", "b0")
-		near := r.publish("b/near", kb, "a0", "b0")
-		reader := r.boxes["c0"].Reader
-		fetcher := &stuckFetcher{far: far.Version, answered: make(chan struct{})}
-		fetcher.Fetcher = reader.Fetcher
-		reader.Fetcher = fetcher
-		var reading sync.WaitGroup
-		defer reading.Wait()
-		defer close(fetcher.answered)
-		for range 50 {
-			reading.Go(func() { r.try("c0", api.Query{Name: far.Name, Patience: time.Minute}) })
-		}
-		time.Sleep(time.Second)
-
-		time.AfterFunc(100*time.Millisecond, func() { fetcher.relieved.Store(true) })
-		began := time.Now()
-		if o := r.try("c0", api.Query{Name: near.Name, Patience: 5 * time.Second}); o.err != nil || time.Since(began) > time.Second {
-			t.Errorf("after %v: %v", time.Since(began), o.err)
 		}
 	})
 }

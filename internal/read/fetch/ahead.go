@@ -131,7 +131,7 @@ func (s *stream) allowance() int {
 	if reach := int(s.reach.Load()); reach > 0 {
 		most = reach
 	}
-	if s.f.ahead.isFull() || s.f.Admission.Limited() {
+	if s.f.ahead.isFull() || s.f.Overloaded() {
 		return min(most, leastAhead)
 	}
 	return most

@@ -38,6 +38,7 @@ type Catalog interface {
 // A Locator knows where floor copies are, and has the last word on whether any copy is in reach.
 type Locator interface {
 	Holders(object.Record) []roster.Box
+	OnBox(object.Record, object.Span) bool
 	// Rescuer is the trusted holder that a search has lately turned to, because the floor failed.
 	Rescuer(object.Record) (roster.Box, bool)
 	Find(context.Context, locate.Want) ([]roster.Box, error)
@@ -61,13 +62,6 @@ type Placement interface {
 	Offer(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, uplink bool)
 }
 
-// Admission keeps the reads that are under way to what the box can finish.
-type Admission interface {
-	Enter(ctx context.Context, bytes int64) error
-	LeaveOnceSent(ctx context.Context)
-	Limited() bool
-}
-
 // Config is a Fetcher's parts.
 type Config struct {
 	Clock     *liveness.Clock
@@ -77,7 +71,8 @@ type Config struct {
 	Locator   Locator
 	Scent     Scent
 	Placement Placement
-	Admission Admission
+	// Overloaded reports whether the box is short of CPU.
+	Overloaded func() bool
 	// Kept is nil on an ordinary box.
 	Kept *keep.Shelf
 	// Orders may be nil.

@@ -81,15 +81,11 @@ func (f *Fetcher) Read(ctx context.Context, want locate.Want, patience time.Dura
 	span := want.Span
 	first, end := span.Chunks()
 	if end == first+1 {
-		// Most reads end here, having allocated nothing. One chunk that is here costs no more to serve than to refuse.
+		// Most reads end here, having allocated nothing.
 		if data, ok := f.Hit(&rec, span); ok {
 			return data, api.FromBox, nil, nil
 		}
 	}
-	if err := f.Admission.Enter(ctx, span.Length); err != nil {
-		return buffer.Bytes{}, "", nil, err
-	}
-	defer f.Admission.LeaveOnceSent(ctx)
 	s := f.newStream(ctx, rec, span, true)
 	s.from = f.describe(nil, want.Also, machine.Holder)
 	s.late = want.Late
@@ -119,6 +115,9 @@ func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool)
 	}
 	return clip(data, chunk, span), true
 }
+
+// Has reports whether the box has all of a span.
+func (f *Fetcher) Has(rec *object.Record, span object.Span) bool { return f.Locator.OnBox(*rec, span) }
 
 // Copy writes all of a version to w, from the nearest copies, for a purpose that is not demand. from may name boxes that have it.
 // It waits out a loss of every copy for as long as it has taken so far, which is what starting again would cost.

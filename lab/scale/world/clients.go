@@ -106,7 +106,7 @@ func (w *world) askForDue(ctx context.Context, b *box, o *named, q api.Query) (o
 
 func (b *box) isOverloaded() bool {
 	r := b.run.Load()
-	return r != nil && r.delivery.Reader.Gate.Limited()
+	return r != nil && r.delivery.Reader.Gate.Shedding()
 }
 
 // ask reads an object from one box, and checks the answer.
@@ -157,13 +157,16 @@ func (r *request) Value(key any) any {
 	return r.Context.Value(key)
 }
 
-// open does what the web frontend does around a read. That screens only a read of several chunks whose client won't wait.
+// open does what the web frontend does around a read: in an overload, it screens all but a small hit.
 func (r *run) open(ctx context.Context, q api.Query) (api.Answer, error) {
-	newest, _ := r.delivery.Reader.Catalog.Newest(q.Name)
-	if q.Patience == 0 && newest.Size > object.ChunkBytes {
-		err := r.delivery.Reader.Gate.Screen(ctx, newest.Size)
-		if err != nil {
-			return api.Answer{}, err
+	gate := r.delivery.Reader.Gate
+	if gate.Shedding() && q.MinVersion == 0 {
+		newest, _ := r.delivery.Reader.Catalog.Newest(q.Name)
+		read, isCostly := admission.ReadOf(&newest, object.Span{Length: newest.Size}, r.delivery.Fetcher.Has)
+		if isCostly {
+			if err := gate.Screen(ctx, read); err != nil {
+				return api.Answer{}, err
+			}
 		}
 	}
 	return r.delivery.Reader.Open(ctx, q)
