@@ -32,9 +32,9 @@ func AsOutdated(err error) *Outdated {
 
 // CheckView is for a door at a box that is not fresh, whose answer opens no name. It waits as a read
 // would. It fails only with an Outdated, or if the door's view is known to be too old, or the box has no room to wait.
-// Of the query it takes the host, the excerpt, the proof and the name, which may be empty.
+// Of the query it takes the host, the excerpt, the time spent, the proof and the name, which may be empty.
 func CheckView(ctx context.Context, reader Reader, of *Query) error {
-	q := Query{Name: of.Name, Host: of.Host, IsResolved: true, Excerpt: of.Excerpt, Proof: of.Proof, OnlySettings: true, Peek: true}
+	q := Query{Name: of.Name, Host: of.Host, IsResolved: true, Excerpt: of.Excerpt, Spent: of.Spent, Proof: of.Proof, OnlySettings: true, Peek: true}
 	q.Span = func(object.Record) object.Span { return object.Span{} }
 	_, err := reader.Open(ctx, q)
 	if AsOutdated(err) != nil || isNotNow(err) {

@@ -305,8 +305,12 @@ func (g *guard) reconsider(ctx context.Context, q *api.Query) error {
 	}
 	if q.IsResolved && (!isFresh || q.Excerpt != nil) {
 		// All of a bucket's names get one answer, so a client that has no right can't learn that one has changed.
-		whole := api.Query{Name: object.Name(q.Name.Bucket() + "/"), Host: q.Host, Excerpt: q.Excerpt, Proof: q.Proof}
-		if err := api.CheckView(ctx, g.next, &whole); err != nil {
+		// An excerpt that the door has already will do as well.
+		about := *q
+		if q.Excerpt == nil || !slices.Contains(q.Excerpt.Topic.Names(), q.Name) {
+			about.Name = object.Name(q.Name.Bucket() + "/")
+		}
+		if err := api.CheckView(ctx, g.next, &about); err != nil {
 			return err
 		}
 	}

@@ -239,12 +239,14 @@ func TestABoxThatIsCatchingUpRefusesNoReadByASettingThatHasEnded(t *testing.T) {
 
 // A tooLate reader can't vouch for its box's settings, and notes which names it is asked about.
 type tooLate struct {
+	spent   time.Duration
 	refusal error
 	asked   []object.Name
 }
 
 func (r *tooLate) Open(_ context.Context, q api.Query) (api.Answer, error) {
 	r.asked = append(r.asked, q.Name)
+	r.spent = q.Spent
 	return api.Answer{}, r.refusal
 }
 
@@ -257,5 +259,16 @@ func TestABoxThatKnowsItsSettingsToBeOldCallsNoNamePrivateAndAsksAboutNone(t *te
 		if object.AsRefusal(err).Reason != object.NotNow || len(next.asked) != 1 || next.asked[0] != "paid/" {
 			t.Errorf("it asked about %v, and gave %v", next.asked, err)
 		}
+	}
+}
+
+func TestAReadThatAnExcerptRefusesNeedsNoSecondExcerptAndNoSecondWait(t *testing.T) {
+	g, _ := newGate()
+	x := &object.Excerpt{Topic: object.Topic{Name: "paid/a"}}
+	x.Terms.Buckets = []object.BucketTerms{{Name: "paid", Settings: object.Bucket{Private: true}}}
+	next := new(tooLate)
+	_, err := g.Guard(next, nil).Open(t.Context(), api.Query{Name: "paid/a", IsResolved: true, Excerpt: x, Spent: 8 * time.Second})
+	if object.AsRefusal(err).Reason != object.Unauthenticated || len(next.asked) != 1 || next.asked[0] != "paid/a" || next.spent != 8*time.Second {
+		t.Errorf("it asked about %v, as if after %v, and gave %v", next.asked, next.spent, err)
 	}
 }
