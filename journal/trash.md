@@ -58,7 +58,8 @@ A limit: a version is seen to be too large only as it arrives, or among the olde
 `lab/trashmodel` found faults that the scripts had not. A note was not synced before a drain went by it. A start took what came just after it for what the trash had had. A first start counted unfinished uploads into the limit.
 A count of inodes that was a second old raised the limit by a whole sweep's notes. And a part for which only the trash had room was recorded, and then found no trusted holder, where it should have had 507.
 
-Testers of the new code found two more: [the demand room had no grace](bugs/one-mistyped-disk-empties-every-trash.md), and [an open upload let the trash block repair](bugs/open-upload-lets-the-trash-block-repair.md).
+Testers of the new code found four more: [the demand room had no grace](bugs/one-mistyped-disk-empties-every-trash.md), [an open upload let the trash block repair](bugs/open-upload-lets-the-trash-block-repair.md),
+[a note came after its file](bugs/power-cut-wipes-the-trashs-notes.md), and [a wrong limit of one second was remembered for an hour](bugs/emptying-the-trash-inflates-its-share.md).
 
 ## What is still lost
 

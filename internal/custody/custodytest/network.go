@@ -61,6 +61,7 @@ type Network struct {
 type Box struct {
 	Net           *peertest.Box
 	Disk          *storetest.Disk
+	Budget        *store.Budget
 	Floor         *store.Floor
 	Repairer      *repair.Repairer
 	Publisher     *publish.Publisher

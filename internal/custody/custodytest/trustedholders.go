@@ -27,6 +27,7 @@ func (b *Box) wireTrustedHolder(cfg *repair.Config, disk store.Disk, budget *sto
 	if b.Net.Self().Trusted {
 		b.Shelf = keep.OpenShelf(disk, budget)
 	}
+	b.Budget = budget
 	pull := cfg.Pull
 	counts := census.New(census.Config{Net: b.Net, Ledger: b.view, Floor: b.Floor})
 	cfg.Census = counts

@@ -27,6 +27,9 @@ type trashGrace struct {
 	// limits follows the box's limit, and sizes the bytes that the trash has within its share.
 	limits, sizes custody.Highest
 	savedLimit    custody.Space
+	// latest is the last limit to be measured, and lowest the least since the folder was last counted.
+	// Files that an operator has deleted count twice until then, so only lowest is remembered.
+	latest, lowest custody.Space
 }
 
 // trashRoom measures the disk as if all that is on it were readable, and so gives the least share
@@ -42,11 +45,27 @@ func (k *TrustedHolder) trashRoom() custody.TrashRoom {
 	if g.began.IsZero() {
 		g.began = time.Now()
 		g.savedLimit = k.shelf.trash.SavedLimit()
-		present = present.AtLeast(k.limitBeforeStart(room))
+		g.lowest = present
+		g.limits.Note(0, present.AtLeast(k.limitBeforeStart(room)))
 	}
-	room.Limit = g.limits.Note(time.Since(g.began), present)
+	g.latest = present
+	g.lowest = g.lowest.AtMost(present)
+	room.Limit = g.limits.Note(time.Since(g.began), custody.Space{}).AtLeast(present)
 	room.RecentBytes = g.sizes.Note(time.Since(g.began), custody.Space{}).Bytes
 	return room
+}
+
+// rememberLimit comes just before each count of the trash's folder.
+func (k *TrustedHolder) rememberLimit() {
+	defer k.trimming.Take()()
+	g := &k.trashGrace
+	if g.began.IsZero() {
+		return
+	}
+	room := k.trashRoom()
+	room.Limit = g.limits.Note(time.Since(g.began), g.lowest)
+	g.lowest = g.latest
+	k.saveTrashLimit(room)
 }
 
 // limitBeforeStart is the saved limit. If there is none, as after an upgrade, it is the least that has
@@ -117,7 +136,6 @@ func (k *TrustedHolder) trimOnce() (took time.Duration) {
 		return 0
 	}
 	room := k.trashRoom()
-	k.saveTrashLimit(room)
 	if !room.Share().Covers(room.Trash) {
 		began := time.Now()
 		room.Readable = k.addUpReadable()
@@ -154,6 +172,7 @@ func (k *TrustedHolder) tendTrash(ctx context.Context) {
 	bin := k.shelf.trash
 	for more := true; more; more = sleep.Tick(ctx, recountInterval) {
 		_ = bin.MendIndex(ctx) // the next turn tries again
+		k.rememberLimit()
 		if bin.Count() != 0 && bin.Recount() == nil {
 			sleep.For(ctx, time.Duration(bin.Size().Inodes)*restPerTrashName)
 		}

@@ -87,6 +87,36 @@ func TestTrashThatIsDeletedBoxByBoxStaysAway(t *testing.T) {
 	}
 }
 
+func TestEmptyingTheTrashOnASmallFileSystemDoesNotRaiseItsShare(t *testing.T) {
+	scenarioOf(t, members(roomy, roomy, roomy)[:len(trustedHolders)], func(t *testing.T, n *custodytest.Network) {
+		const fileBytes = displacedDisk / 20
+		box := n.Box(trustedHolders[0])
+		fit := func() { box.Budget.Fit(displacedDisk - box.Disk.Used()) }
+		fit()
+		n.Log.BeginKeeping()
+		feed := func() int {
+			for range 12 {
+				releaseByRule(t, n, 1, fileBytes)
+				fit()
+			}
+			return trashAt(n, 0)
+		}
+		before := feed()
+		time.Sleep(time.Second / 2)
+		for range 2 { // one of which is over a second before the folder is counted
+			time.Sleep(time.Second)
+			box.Disk.Delete("released/")
+			for range 10 {
+				fit()
+				time.Sleep(time.Second)
+			}
+			if after := feed(); after != before {
+				t.Errorf("it had %d files, and has %d", before, after)
+			}
+		}
+	})
+}
+
 func TestABoxWhoseOperatorHasDeletedOneTrashFileStillTakesOthers(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
 		older := publishUntil(t, n, 0, 2000)

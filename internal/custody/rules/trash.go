@@ -36,6 +36,11 @@ func (s Space) AtLeast(other Space) Space {
 	return Space{Bytes: max(s.Bytes, other.Bytes), Inodes: max(s.Inodes, other.Inodes)}
 }
 
+// AtMost has the lesser amount of each.
+func (s Space) AtMost(other Space) Space {
+	return Space{Bytes: min(s.Bytes, other.Bytes), Inodes: min(s.Inodes, other.Inodes)}
+}
+
 // A TrashRoom is a trusted box's disk at one moment.
 type TrashRoom struct {
 	// Limit is what the box may use, less the room that is set aside for demand copies.
