@@ -53,10 +53,10 @@ func TestAKeptCopyThatARecoveryGaveUpCountsAgainstItsBoxUntilItIsAdopted(t *test
 
 func TestADrainWaitsUntilItsKeptCopiesWithNoRecordAreOnTheFloor(t *testing.T) {
 	scenario(t, func(t *testing.T, n *custodytest.Network) {
-		giveUpKeptVersion(t, n)
+		fork, rec := giveUpKeptVersion(t, n)
 		b := n.Box(trustedHolders[0])
 		err := b.TrustedHolder.AwaitOrphansMoved(t.Context())
-		if err != nil || b.Shelf.Count() != 0 {
+		if err != nil || b.Shelf.Has(rec) || !b.Floor.Has(rec) && !isAdopted(fork, rec) {
 			t.Errorf("the wait ended with %v, and the disk has %v", err, b.Disk.Paths())
 		}
 	})
