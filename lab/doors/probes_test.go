@@ -196,8 +196,7 @@ func (b *box) askAll(probes []probe) []outcome {
 // unasked has the box's own paths, and the functions that look a name up, that no probe need reach.
 var unasked = map[string]string{
 	"-/boxes": "it confirms its host name with the leader", "web.confirmHost": "for /-/boxes",
-	"web.checkPurgeSpelling": "it only refuses a purge",
-	"web.restage":            "a rollback has caught up first", "s3.repeat": "so has an undo", "s3.creationDates": "so has a list of buckets",
+	"web.restage": "a rollback has caught up first", "s3.repeat": "so has an undo", "s3.creationDates": "so has a list of buckets",
 	"s3.newestOrOrigins": "the gate tests a write's condition",
 	// A module that runs needs a worker process, and so real time.
 	"service.read": "it runs", "service.list": "it runs", "service.newestRecord": "it runs",
@@ -208,6 +207,7 @@ var lookUps = map[string]string{
 	"web.open": "plain", "web.openInPlace": "plain", "web.openMissing": "plain", "web.openStandIn": "plain",
 	"web.openErrorPage": "plain", "web.peek": "routed call", "web.sendReady": "plain", "web.resolve": "plain",
 	"web.resolveAs": "write", "web.write": "write", "web.listNames": "listing", "web.tellSite": "listing",
+	"web.serveSign": "signing", "web.servePurge": "purge",
 	"s3.open": "S3", "s3.resolve": "S3", "s3.openForClient": "S3", "s3.bucketExists": "S3",
 	"s3.serve": "S3 listing", "s3.walk": "S3 listing",
 	"service.serveCall": "call", "service.newest": "call", "service.versionFor": "call", "service.compileAfresh": "call",
