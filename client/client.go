@@ -60,6 +60,9 @@ type Config struct {
 	// for them, which was not measured. It is off since a reader then outlives its boxes. Set it where no other box may
 	// be reached, as behind a firewall: journal/steering.md.
 	NoDiscovery bool
+	// DoubtsDir, if set, is a folder in which writes are noted until they are settled. One that a process gives up, or is killed in, then undoes
+	// no later write by another that has the same folder, even behind a proxy. Otherwise that holds only within one Client.
+	DoubtsDir string
 }
 
 // A Client is safe for concurrent use. It keeps a number and an ETag for each name that it has seen.

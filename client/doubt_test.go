@@ -145,7 +145,7 @@ func TestANameThatIsInDoubtDoesNotLeaveABoxWhoseHandshakesHang(t *testing.T) {
 				t.Errorf("a write of %s went to %s, and not %s", name, dialled.Load(), box)
 			}
 		}
-		c.boxes.noteDoubt("menus/north", c.boxes.given[0])
+		c.boxes.noteDoubt("menus/north", "id", c.boxes.given[0])
 		wantWriteAt("menus/north", "first:443")
 		wantWriteAt("menus/north", "first:443")
 		wantWriteAt("menus/south", "second:443")

@@ -121,6 +121,8 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 	}
 	order, earlier := c.boxes.beginWrite(name)
 	defer c.boxes.endWrite(name)
+	mark := c.newMark(name, earlier)
+	defer func() { mark.end(version != 0, errors.Is(err, ErrUnsure)) }()
 	for i, box := range order {
 		if i > 0 {
 			c.boxes.noteTry(name, box)
@@ -130,6 +132,7 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 		if err != nil {
 			return 0, err
 		}
+		mark.set(req.Header)
 		var resp *http.Response
 		began := time.Now()
 		resp, err = c.sendWrite(name, box, req, success, answer)
@@ -153,7 +156,7 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 			}
 		}
 		if err != nil && !final(err) && !noRoom(err) {
-			c.boxes.noteDoubt(name, box)
+			c.boxes.noteDoubt(name, mark.id, box)
 			return 0, fmt.Errorf("%w (%w)", err, ErrUnsure)
 		}
 		if version != 0 {

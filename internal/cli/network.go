@@ -105,6 +105,9 @@ func (in *invocation) clientWith(cfg client.Config) (*client.Client, error) {
 	}
 	cfg.Boxes = inTouchFirst(in.urls, "/-/boxes?fresh", http.Header{})
 	cfg.Token = in.token
+	if cache, err := os.UserCacheDir(); err == nil {
+		cfg.DoubtsDir = filepath.Join(cache, "tidewater", "writes")
+	}
 	return client.New(cfg)
 }
 

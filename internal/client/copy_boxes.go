@@ -44,8 +44,12 @@ type boxes struct {
 	doubts        map[string]*doubt    // by name, until a later write of it is confirmed
 }
 
-// A doubt is a write that may yet take effect. Only its own box can keep it from undoing the next of its name.
-type doubt struct{ box *url.URL }
+// A doubt is a write that may yet take effect. Where boxes heed no marks, only its own can keep it from undoing the next of its name.
+type doubt struct {
+	box *url.URL
+	// ids are its own mark's, and those of the name's earlier doubts.
+	ids []string
+}
 
 // A convoy is the writes of one name that are under way. They keep to one box, since any of them may end in doubt.
 type convoy struct {
@@ -164,13 +168,17 @@ func (b *boxes) endWrite(name string) {
 	}
 }
 
-func (b *boxes) noteDoubt(name string, box *url.URL) {
+func (b *boxes) noteDoubt(name, id string, box *url.URL) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.doubts == nil {
 		b.doubts = map[string]*doubt{}
 	}
-	b.doubts[name] = &doubt{box: box}
+	var ids []string
+	if earlier := b.doubts[name]; earlier != nil {
+		ids = earlier.ids
+	}
+	b.doubts[name] = &doubt{box: box, ids: latestIDs(append(ids, id))}
 }
 
 // settle forgets the doubt that came before a confirmed write. One that has arisen meanwhile stays.

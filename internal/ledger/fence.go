@@ -88,6 +88,9 @@ func (w *Writer) withCaller(ctx context.Context, c catalog.Command) (_ catalog.C
 	if w.view.Format() >= catalog.Format6 {
 		c.Routes = who.Routes
 	}
+	if w.view.Format() >= catalog.Format7 && c.IsMarkedBy(who.Mark) {
+		c.Mark = who.Mark
+	}
 	if (isClient || sender != nil) && c.TakesFence(w.view.Format()) {
 		c.Fence = &fence
 		c.Basis = who.Basis

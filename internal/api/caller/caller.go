@@ -24,6 +24,8 @@ type Caller struct {
 	// about what the change replaces, or about its Basis, still holds when it takes effect: if either changes first, Check runs again.
 	Check func() error
 	Basis object.Basis
+	// Mark, if set, is the client's for its write of one name.
+	Mark *object.WriteMark
 }
 
 // FenceAt is the caller's fence, given a position that the box has just reached.
@@ -100,6 +102,16 @@ func Via(ctx context.Context, route object.Route) context.Context {
 		return ctx
 	}
 	c.Routes = append(slices.Clip(c.Routes), route)
+	return With(ctx, c)
+}
+
+// Marked gives a context's write its client's mark, unless that is nil.
+func Marked(ctx context.Context, mark *object.WriteMark) context.Context {
+	if mark == nil {
+		return ctx
+	}
+	c, _ := Of(ctx)
+	c.Mark = mark
 	return With(ctx, c)
 }
 

@@ -52,6 +52,8 @@ type Config struct {
 	Uploads *intake.Door
 	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
 	Writes *writes.Queue
+	// Marks may be nil, and clients' marks are then ignored.
+	Marks Marks
 	// Ready may be nil.
 	Ready *ReadyAnswers
 	// Tally counts the reads and writes.
@@ -120,7 +122,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fe.serveBoxes(w, r)
 	case strings.HasPrefix(path, stagePrefix) && r.Method == http.MethodPut:
 		r.Host = "" // the path has the bucket
-		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), true)
+		err = fe.write(w, r, strings.TrimPrefix(path, stagePrefix), nil, true)
 	case strings.HasPrefix(path, "-/deploy/") || strings.HasPrefix(path, "-/rollback/"):
 		err = fe.serveRelease(w, r, path)
 	case strings.HasPrefix(path, uploadsPrefix):
@@ -133,7 +135,7 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case isGetOrHead(r.Method):
 		err = fe.readOrCall(w, r, path)
 	case r.Method == http.MethodPut || r.Method == http.MethodDelete:
-		err = fe.write(w, r, path, false)
+		err = fe.writeOnce(w, r, path)
 	default:
 		reply.WrongMethod(w, objectMethods)
 	}

@@ -18,13 +18,13 @@ import (
 
 // write serves PUT and DELETE. It refuses all that it can before the body is touched,
 // so a client that sent "Expect: 100-continue" uploads nothing in vain.
-func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, staged bool) error {
+func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, mark *object.WriteMark, staged bool) error {
 	ctx, grant, err := fe.authenticateWriter(r)
 	if err != nil {
 		return err
 	}
 	at := fe.resolveAs(resolve.Literal, r.Host, path)
-	ctx = caller.Via(ctx, at.Route())
+	ctx = caller.Marked(caller.Via(ctx, at.Route()), mark)
 	name, err := object.ParseName(string(at.Target.Name))
 	if err != nil {
 		return err
@@ -88,7 +88,12 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if err != nil {
 		return err
 	}
+	fe.answerWrite(w, r, name, rec, staged)
+	return nil
+}
 
+// answerWrite answers a write that has taken effect. rec is zero if that made no version.
+func (fe *Frontend) answerWrite(w http.ResponseWriter, r *http.Request, name object.Name, rec object.Record, staged bool) {
 	if rec.Version != 0 {
 		if !staged {
 			fe.noteWrite(w, r, name, rec.Version)
@@ -98,11 +103,10 @@ func (fe *Frontend) write(w http.ResponseWriter, r *http.Request, path string, s
 	if r.Method == http.MethodDelete {
 		w.Header().Set(headerPosition, reply.Decimal(fe.cfg.Catalog.Position())) // a release may have no other mark of a box
 		w.WriteHeader(http.StatusNoContent)
-		return nil
+		return
 	}
 	w.Header().Set("Etag", tagOf(fe.cfg.Network, &rec).String())
 	reply.JSON(w, http.StatusCreated, fe.entryOf(rec))
-	return nil
 }
 
 // authenticateWriter gives the context under which a request's changes are made. That does not end, since a client may send a whole request, and leave.

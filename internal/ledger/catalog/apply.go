@@ -119,6 +119,7 @@ func (s *step) applyOnce(c Command) {
 	} else {
 		s.audit(&c)
 	}
+	s.settleMark(&c, result.Refused)
 	result.Position = s.Mark.Position
 	s.Put(results, key, encodeRow(result))
 }

@@ -110,6 +110,8 @@ type Command struct {
 	UnixMs int64 `cbor:"70,keyasint,omitempty"`
 	// Routes are the host names that it came by, from Format6. The gate tests those too.
 	Routes []object.Route `cbor:"16,keyasint,omitempty"`
+	// Mark is a client's, from Format7. The gate refuses all but the first request that has it.
+	Mark *object.WriteMark `cbor:"230,keyasint,omitempty"`
 	// Uploads are those that an OpWriteOff names.
 	Uploads []object.UploadID `cbor:"17,keyasint,omitempty"`
 	// Staging is what an OpOpenStaging opens.

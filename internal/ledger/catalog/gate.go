@@ -127,6 +127,8 @@ func (s *step) refusalAtGate(c *Command) object.Reason {
 		return object.Malformed
 	case hasEndedToken(&s.View, c, &s.Summary):
 		return object.Unauthenticated
+	case s.isSettledMark(c):
+		return object.KeyReused
 	case c.IsFetch() && !c.Record.Origin.IsFrom(s.buckets.byName.get(c.Record.Name.Bucket()).Origin):
 		return object.NotNow
 	case s.Format >= Format6 && !s.buckets.routesHold(c.Routes):

@@ -7,7 +7,7 @@ import (
 	"harborline.example/tidewater/internal/object"
 )
 
-// receipts has the calls to services that have taken effect under an Idempotency-Key, and a queue of them by when they are forgotten.
+// receipts has the calls to services that have taken effect under an Idempotency-Key, the marked writes (marks.go), and a queue of them by when they are forgotten.
 const receipts tables.Table = 'i'
 
 const (
@@ -40,9 +40,14 @@ func (s *step) keepReceipts(t *object.Transaction) {
 	for _, id := range t.Receipts {
 		s.Put(receipts, receiptKey(id), row)
 	}
-	lapse := lapsePrefix + numberKey(uint64(dueMs(s.Time.ElapsedMs, receiptLifeMs))) + numberKey(s.Mark.Position)
-	s.Put(receipts, lapse, encodeRow(object.Transaction{Receipts: t.Receipts, Answers: t.Answers}))
-	s.forgetReceipts(2 * len(t.Receipts))
+	s.forgetLater(receiptLifeMs, object.Transaction{Receipts: t.Receipts, Answers: t.Answers})
+}
+
+// forgetLater has the Receipts and Answers of the entry at hand lapse.
+func (s *step) forgetLater(lifeMs int64, kept object.Transaction) {
+	lapse := lapsePrefix + numberKey(uint64(dueMs(s.Time.ElapsedMs, lifeMs))) + numberKey(s.Mark.Position)
+	s.Put(receipts, lapse, encodeRow(kept))
+	s.forgetReceipts(2 * len(kept.Receipts))
 }
 
 // forgetReceipts drops about so many of those that have lapsed, and erases their answers.

@@ -1,0 +1,98 @@
+package web
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"harborline.example/tidewater/internal/api/caller"
+	"harborline.example/tidewater/internal/frontend/resolve"
+	"harborline.example/tidewater/internal/httpd/reply"
+	"harborline.example/tidewater/internal/object"
+)
+
+const (
+	// headerWriteID is random, and the same in every try of one write. headerGivenUp lists those of earlier writes that the client has given up.
+	headerWriteID = "Tidewater-Write-Id"
+	headerGivenUp = "Tidewater-Given-Up"
+)
+
+// Marks is the ledger's record of the writes that their clients have marked.
+type Marks interface {
+	OutcomeOf(write object.ReceiptID) (_ object.WriteOutcome, isSettled bool)
+	RefuseMarked(context.Context, *object.WriteMark, object.Reason) (object.WriteOutcome, error)
+}
+
+// writeOnce is write for a PUT or DELETE that a proxy may have repeated. The ledger refuses every try but the first,
+// so it is among the refusals that a repeat is found, and given the first answer.
+func (fe *Frontend) writeOnce(w http.ResponseWriter, r *http.Request, path string) error {
+	mark, err := fe.markOf(r, path)
+	if err != nil {
+		return err
+	}
+	refusal := fe.write(w, r, path, mark, false)
+	if refusal == nil || mark == nil {
+		return refusal
+	}
+	reason := object.AsRefusal(refusal).Reason
+	if !dependsOnTheLedger(reason) {
+		if first, _ := fe.cfg.Marks.OutcomeOf(mark.ID); first.Position != 0 {
+			return object.Refuse(object.NotNow, "an earlier try of this write took effect, though this one was refused: %v", refusal)
+		}
+		return refusal
+	}
+	outcome, err := fe.cfg.Marks.RefuseMarked(caller.Itself(context.WithoutCancel(r.Context())), mark, reason)
+	switch {
+	case err != nil:
+		return err
+	case outcome.Refused == 0:
+		return fe.answerAgain(w, r, mark, outcome.Position)
+	case outcome.Refused != reason:
+		return object.Refuse(outcome.Refused, "an earlier try of this write of %s was refused, or its client has given it up, so it had no effect", mark.Name)
+	}
+	return refusal
+}
+
+// dependsOnTheLedger reports whether one try of a write may be refused for a reason, and another take effect. A write gets that far only with a token.
+func dependsOnTheLedger(reason object.Reason) bool {
+	switch reason {
+	case object.ConditionFailed, object.NotFound, object.Conflict, object.NoRoom, object.KeyReused:
+		return true
+	}
+	return false
+}
+
+// markOf is nil for a write that has no ID.
+func (fe *Frontend) markOf(r *http.Request, path string) (*object.WriteMark, error) {
+	id := first(r.Header, headerWriteID)
+	if id == "" || fe.cfg.Marks == nil {
+		return nil, nil
+	}
+	name := fe.resolveAs(resolve.Literal, r.Host, path).Target.Name
+	mark := &object.WriteMark{ID: object.WriteIDOf(name, id), Name: name}
+	mark.Erased, _ = queryVersion(r.URL.RawQuery) // write refuses a bad one
+	for earlier := range strings.FieldsFuncSeq(list(r.Header, headerGivenUp), func(c rune) bool { return c == ',' || c == ' ' }) {
+		if len(mark.GivenUp) == object.MaxGivenUpWrites {
+			return nil, object.Refuse(object.Malformed, "%s may list at most %d writes", headerGivenUp, object.MaxGivenUpWrites)
+		}
+		mark.GivenUp = append(mark.GivenUp, object.WriteIDOf(name, earlier))
+	}
+	return mark, nil
+}
+
+// answerAgain answers the repeat of a write that took effect at a position.
+func (fe *Frontend) answerAgain(w http.ResponseWriter, r *http.Request, mark *object.WriteMark, position object.Version) error {
+	rec, isKnown := fe.cfg.Catalog.At(mark.Name, position)
+	isPut := r.Method == http.MethodPut
+	switch {
+	case isKnown && (rec.Deleted == isPut || isPut && r.ContentLength >= 0 && r.ContentLength != rec.Size):
+		return object.Refuse(object.KeyReused, "another write of %s has had this %s, so this one had no effect", mark.Name, headerWriteID)
+	case !isKnown && isPut:
+		return object.Refuse(object.NotNow, "an earlier try of this write made version %d of %s, which has been erased since", position, mark.Name)
+	case !isKnown && mark.Erased == 0:
+		rec = object.Record{Name: mark.Name, Version: position, Deleted: true}
+	}
+	fe.answerWrite(w, r, mark.Name, rec, false)
+	reply.Linger(w, r, object.Refuse(object.NotNow, "the body of a repeat is not needed"))
+	return nil
+}

@@ -1,0 +1,30 @@
+# Writes that their clients mark
+
+## The problem
+
+A proxy does two things that a box can't see. It repeats a write whose answer was lost: behind nginx, 2 of 511 writes under random faults were saved and called refused.
+And it passes on a write whose client has left, which then [undoes a later one](bugs/proxy-hides-an-abandoned-write.md). The box gets the bytes that a waiting rival would send, so only the client can say more.
+
+## What was built
+
+Each write has a random ID, and names the client's earlier writes of that name that ended in doubt. The ledger's gate refuses an ID that has an outcome.
+An entry leaves its own outcome, and a refusal for each write that it names. The rows share the table and the lapse of services' receipts.
+
+- **A repeat is found among the refusals.** It runs like any write, the ledger or an early test refuses it, and the frontend then looks for the first outcome. So a first try pays for no look of its own.
+- **An early refusal is recorded too.** Otherwise one try gets 412, the name changes, and the try that the proxy had held takes effect.
+- **The outcome has the reason.** At first it had only a position, and the repeat of a write that had got 412 got 409.
+- **The commands note a write in a locked file.** Each is a process of its own, and may be killed. A note that is not locked is of a write that was given up.
+
+## Rivals, weighed and not built
+
+| design | why not |
+| --- | --- |
+| A writer's ID and a count; a lower count never follows a higher. | A `Client` may have 256 writes of one name in line, all awaited. Any that is overtaken must be sent again, and then overtakes the others. |
+| The client sends a fence, and sends its write again if that is too old. | It would guard against any later writer. But it needs a round trip before the first write, and a long upload never wins against frequent short ones. |
+| An S3 write is fenced by its signed date. | That is the client's clock, to the second, and may be 15 minutes slow. Such a client could never replace a name that is written more often. To compare only one key's dates is no better, since machines share keys. A fast clock fences nothing. |
+| The ID is kept in the record. | It would last for good, and go with an erased version. A refusal has no record. |
+
+## What is left
+
+A write that a proxy holds can still undo *another* client's later write, unless it has `If-Match`. S3 tools and curl send no mark.
+The AWS SDKs send one `amz-sdk-invocation-id` with all tries of an operation, which could serve as the ID. That was not tried.
