@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/auth/session"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/service/guest"
+	"harborline.example/tidewater/internal/service/sandbox"
 	"harborline.example/tidewater/internal/service/transact"
 )
 
@@ -46,6 +47,8 @@ type files struct {
 	newest object.Version
 	// opened is the first few files that the call opened.
 	opened []object.Name
+	// prefetchUsual begins to read what the service's last call opened. It is nil once that has been done.
+	prefetchUsual func()
 	// refusal is set when an object exists but could not be read.
 	refusal                    error
 	questions, listed, fetches int
@@ -97,7 +100,7 @@ func (f *files) answer(ctx context.Context, q guest.FileQuestion) guest.FileAnsw
 	if !f.mayLookAt(name) {
 		return guest.FileAnswer{Failed: true}
 	}
-	answer, err := f.read(ctx, name, q)
+	answer, err := f.readBesideUsual(ctx, name, q)
 	if err == nil {
 		return answer
 	}
@@ -153,6 +156,20 @@ func (f *files) isOnlyAFolder(ctx context.Context, name object.Name) bool {
 	}
 	_, hasRecord := f.newestRecord(name)
 	return !hasRecord && f.isAFolder(ctx, name)
+}
+
+// readBesideUsual is read, but one that is slow has the service's other files read meanwhile. In a cut each may wait
+// for its own holders to stay silent, and one after another they would outlast the call.
+func (f *files) readBesideUsual(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {
+	if f.prefetchUsual == nil {
+		return f.read(ctx, name, q)
+	}
+	slow := time.AfterFunc(sandbox.SlowRead, f.prefetchUsual)
+	answer, err := f.read(ctx, name, q)
+	if !slow.Stop() {
+		f.prefetchUsual = nil
+	}
+	return answer, err
 }
 
 func (f *files) read(ctx context.Context, name object.Name, q guest.FileQuestion) (guest.FileAnswer, error) {

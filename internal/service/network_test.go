@@ -38,6 +38,8 @@ type network struct {
 	boxes map[roster.Box]*service.Services
 	// dateAhead is how far the network's date is ahead of the machine's clock.
 	dateAhead atomic.Int64
+	// beforeRead, if set, may hold a read up.
+	beforeRead atomic.Pointer[func(context.Context, object.Name)]
 
 	mu        sync.Mutex
 	records   []object.Record // a version is its place here, from 1
@@ -294,7 +296,10 @@ func (v view) FirstFile(prefix, after string) (first object.Record, ok bool, _ o
 	return first, ok, 0
 }
 
-func (v view) Open(_ context.Context, q api.Query) (api.Answer, error) {
+func (v view) Open(ctx context.Context, q api.Query) (api.Answer, error) {
+	if wait := v.beforeRead.Load(); wait != nil {
+		(*wait)(ctx, q.Name)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	record := v.newestLocked()[q.Name]

@@ -120,6 +120,7 @@ func (s *Services) run(ctx context.Context, from roster.Member, c call) result {
 		f.jar.Shown = session.Versions{}
 		f.service = c.Name
 		f.mayReadAll = c.MayReadAll
+		f.prefetchUsual = func() { s.prefetchLastRead(h) }
 		f.basis.Position = s.Catalog.Position()
 		if err == nil {
 			f.noteRecord(&v.record)

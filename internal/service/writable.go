@@ -138,9 +138,17 @@ func (f *files) readAhead(opened object.Name) {
 	}
 }
 
+func (s *Services) prefetchLastRead(h *hosted) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, name := range h.lastRead {
+		go s.prefetch(name)
+	}
+}
+
 // prefetch brings a file's first window to this box. A call that needs it will try again.
 func (s *Services) prefetch(name object.Name) {
-	ctx, cancel := context.WithTimeout(s.alive, guest.MaxRunTime)
+	ctx, cancel := context.WithTimeout(s.alive, callTimeout)
 	defer cancel()
 	_, _ = (&files{services: s}).read(ctx, name, guest.FileQuestion{Op: guest.Open})
 }

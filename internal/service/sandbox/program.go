@@ -138,7 +138,7 @@ type Outcome struct {
 	Queued time.Duration
 }
 
-// Run makes one call in a clean instance. It ends by ctx's deadline, or guest.MaxRunTime after it starts.
+// Run makes one call in a clean instance. It ends by ctx's deadline, or once it has run for guest.MaxRunTime.
 func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome, error) {
 	arrived := time.Now()
 	w, err := p.acquire(ctx)
@@ -147,15 +147,17 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		return outcome, err
 	}
 	// A caller that hangs up doesn't end the call: replacing a worker costs more than most calls do.
-	end := time.Now().Add(guest.MaxRunTime)
-	cause := errTimeLimit
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(end) {
-		end = deadline
-		cause = context.DeadlineExceeded
+	end, hasEnd := ctx.Deadline()
+	if !hasEnd {
+		end = time.Now().Add(2 * guest.MaxRunTime)
 	}
-	limited, cancel := context.WithDeadlineCause(context.WithoutCancel(ctx), end, cause)
+	limited, cancel := context.WithDeadline(context.WithoutCancel(ctx), end)
 	defer cancel()
-	done, stderr, err := w.exchange(limited, guest.BoxMessage{Run: &run}, maxRunResidentBytes, files)
+	limited, stop := context.WithCancelCause(limited)
+	defer stop(nil)
+	timer := newRunTimer(stop)
+	defer timer.Stop()
+	done, stderr, err := w.exchange(limited, guest.BoxMessage{Run: &run}, maxRunResidentBytes, timer.pausedFor(files))
 	outcome.Stdout = done.Stdout
 	outcome.Stderr = stderr
 	outcome.Files = done.Files
@@ -172,6 +174,8 @@ func (p *Program) Run(ctx context.Context, run guest.Run, files Files) (Outcome,
 		return p.Run(ctx, run, files)
 	case errors.Is(err, errTimeLimit):
 		return outcome, object.Refuse(object.ServiceTimedOut, "the service was stopped: %v", err)
+	case errors.Is(err, context.DeadlineExceeded) && timer.hasWaited:
+		return outcome, object.Refuse(object.NotNow, "the service was stopped, since this box could not get its files in time; try again")
 	case errors.Is(err, context.DeadlineExceeded):
 		return outcome, object.Refuse(object.ServiceTimedOut, "the service was stopped: it started late, and ran out of time")
 	case err != nil:
