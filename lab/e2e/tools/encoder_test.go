@@ -41,7 +41,7 @@ func TestTheGuidesEncoderGivesItsTokenOnlyToTheRightServer(t *testing.T) {
 			impostor.TLS = &tls.Config{Certificates: []tls.Certificate{shown}}
 			impostor.StartTLS()
 			t.Cleanup(impostor.Close)
-			startEncoder(t, impostor.URL, authority, "secret")
+			startEncoder(t, impostor.URL, authority, "secret", time.Hour)
 			harness.Within(t, time.Minute, "the encoder tries twice", func() error {
 				if ended.Load() < 2 {
 					return errors.New("it has not")
@@ -55,11 +55,9 @@ func TestTheGuidesEncoderGivesItsTokenOnlyToTheRightServer(t *testing.T) {
 	}
 	t.Run("the box gets the stream, through a restart", func(t *testing.T) {
 		n := harness.Start(t, 3, 1)
-		pair := authority.Issue(time.Hour, "localhost")
-		files := tree{"chain.pem": pair.Chain, "key.pem": pair.Key}.write(t)
 		b := n.Boxes[0]
-		b.Argv = append(b.Argv, "--tls-cert", files+"/chain.pem", "--tls-key", files+"/key.pem")
-		startEncoder(t, b.URL, authority, n.Token)
+		giveCertificate(t, b, authority)
+		startEncoder(t, b.URL, authority, n.Token, time.Hour)
 		for range 2 {
 			b.Stop()
 			time.Sleep(3 * time.Second) // longer than a segment
@@ -77,8 +75,16 @@ func TestTheGuidesEncoderGivesItsTokenOnlyToTheRightServer(t *testing.T) {
 	})
 }
 
-// startEncoder runs the guide's socat and ffmpeg until the test ends. They dial a server's port at localhost.
-func startEncoder(t *testing.T, serverURL string, trusted *certificatetest.Authority, token string) {
+// giveCertificate has a box serve HTTPS at localhost, from its next start.
+func giveCertificate(t *testing.T, b *harness.Box, authority *certificatetest.Authority) {
+	pair := authority.Issue(time.Hour, "localhost")
+	files := tree{"chain.pem": pair.Chain, "key.pem": pair.Key}.write(t)
+	b.Argv = append(b.Argv, "--tls-cert", files+"/chain.pem", "--tls-key", files+"/key.pem")
+}
+
+// startEncoder runs the guide's socat until the test ends, and its ffmpeg on a stream of some length. They dial a server's port at localhost.
+// The channel is closed when ffmpeg has ended.
+func startEncoder(t *testing.T, serverURL string, trusted *certificatetest.Authority, token string, length time.Duration) <-chan struct{} {
 	need(t, "socat")
 	env := need(t, "ffmpeg", "TIDEWATER_TOKEN="+token).env
 	guide, err := os.ReadFile("../../../docs/guides/live-video.md")
@@ -91,14 +97,20 @@ func startEncoder(t *testing.T, serverURL string, trusted *certificatetest.Autho
 	script := strings.NewReplacer(
 		"8000", port,
 		"publish.example.com:443", server+",cafile="+tree{"ours.pem": trusted.PEM}.write(t)+"/ours.pem",
-		"-i SOURCE", "-f lavfi -i testsrc=size=160x90:rate=25 -tune zerolatency",
+		"-i SOURCE", fmt.Sprintf("-f lavfi -i testsrc=size=160x90:rate=25:duration=%.0f -tune zerolatency", length.Seconds()),
 	).Replace(regexp.MustCompile(`(?sm)^socat .*?m3u8"$`).FindString(string(guide)))
 	encoder := exec.Command("bash", "-c", script)
 	encoder.Env = env
 	encoder.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	harness.Must(t, encoder.Start())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = encoder.Wait()
+	}()
 	t.Cleanup(func() {
 		_ = syscall.Kill(-encoder.Process.Pid, syscall.SIGKILL)
-		_ = encoder.Wait()
+		<-ended
 	})
+	return ended
 }
