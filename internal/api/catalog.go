@@ -29,6 +29,10 @@ type Catalog interface {
 	ForgottenSize(object.Name) int64
 	// WasCompleted reports whether a multipart upload that began after a position has been published, if that is still known.
 	WasCompleted(name object.Name, uploadID string, since object.Version) (was, isKnown bool)
+	// OutcomeOf finds what became of a marked write.
+	OutcomeOf(write object.ReceiptID) (_ object.WriteOutcome, isSettled bool)
+	// RefuseMarked makes the refusal of one try of a marked write the outcome of all, unless they have one. It gives the outcome that stands.
+	RefuseMarked(context.Context, *object.WriteMark, object.Reason) (object.WriteOutcome, error)
 	// Fresh reports whether the box has caught up with the ledger lately.
 	Fresh(ctx context.Context) bool
 	// AwaitFresh is Fresh for a write. It waits out an election, or the moment after a heal.

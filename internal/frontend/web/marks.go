@@ -17,12 +17,6 @@ const (
 	headerGivenUp = "Tidewater-Given-Up"
 )
 
-// Marks is the ledger's record of the writes that their clients have marked.
-type Marks interface {
-	OutcomeOf(write object.ReceiptID) (_ object.WriteOutcome, isSettled bool)
-	RefuseMarked(context.Context, *object.WriteMark, object.Reason) (object.WriteOutcome, error)
-}
-
 // writeOnce is write for a PUT or DELETE that a proxy may have repeated. The ledger refuses every try but the first,
 // so it is among the refusals that a repeat is found, and given the first answer.
 func (fe *Frontend) writeOnce(w http.ResponseWriter, r *http.Request, path string) error {
@@ -36,12 +30,12 @@ func (fe *Frontend) writeOnce(w http.ResponseWriter, r *http.Request, path strin
 	}
 	reason := object.AsRefusal(refusal).Reason
 	if !dependsOnTheLedger(reason) {
-		if first, _ := fe.cfg.Marks.OutcomeOf(mark.ID); first.Position != 0 {
+		if first, _ := fe.cfg.Catalog.OutcomeOf(mark.ID); first.Position != 0 {
 			return object.Refuse(object.NotNow, "an earlier try of this write took effect, though this one was refused: %v", refusal)
 		}
 		return refusal
 	}
-	outcome, err := fe.cfg.Marks.RefuseMarked(caller.Itself(context.WithoutCancel(r.Context())), mark, reason)
+	outcome, err := fe.cfg.Catalog.RefuseMarked(caller.Itself(context.WithoutCancel(r.Context())), mark, reason)
 	switch {
 	case err != nil:
 		return err
@@ -65,7 +59,7 @@ func dependsOnTheLedger(reason object.Reason) bool {
 // markOf is nil for a write that has no ID.
 func (fe *Frontend) markOf(r *http.Request, path string) (*object.WriteMark, error) {
 	id := first(r.Header, headerWriteID)
-	if id == "" || fe.cfg.Marks == nil {
+	if id == "" {
 		return nil, nil
 	}
 	name := fe.resolveAs(resolve.Literal, r.Host, path).Target.Name

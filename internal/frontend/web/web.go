@@ -52,8 +52,6 @@ type Config struct {
 	Uploads *intake.Door
 	// Writes is shared by the box's ports, since a client may use both. If it is nil, the frontend has one of its own.
 	Writes *writes.Queue
-	// Marks may be nil, and clients' marks are then ignored.
-	Marks Marks
 	// Ready may be nil.
 	Ready *ReadyAnswers
 	// Tally counts the reads and writes.
