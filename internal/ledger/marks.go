@@ -20,8 +20,7 @@ func (w *Writer) RefuseMarked(ctx context.Context, mark *object.WriteMark, reaso
 	}
 	outcome, isSettled := w.catalog.OutcomeOf(mark.ID)
 	if !isSettled {
-		refusal := catalog.Command{Op: catalog.OpPublish, Record: object.Record{Name: mark.Name}, Condition: object.Never(), Veto: reason, Mark: mark}
-		_, err := w.write(ctx, refusal)
+		_, err := w.write(ctx, catalog.RefusalOf(mark, reason))
 		outcome, isSettled = w.catalog.OutcomeOf(mark.ID)
 		if !isSettled {
 			return outcome, object.Refuse(object.NotNow, "this box can't tell whether another try of this write of %s takes effect: %v", mark.Name, err)

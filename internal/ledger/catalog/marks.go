@@ -39,6 +39,14 @@ func (s *step) settleMark(c *Command, refused object.Reason) {
 	s.forgetLater(markLifeMs, object.Transaction{Receipts: kept})
 }
 
+// RefusalOf is the request that records a box's refusal of a marked write, and does nothing else.
+func RefusalOf(mark *object.WriteMark, reason object.Reason) Command {
+	refusal := Command{}.CalledOff()
+	refusal.Veto = reason
+	refusal.Mark = mark
+	return refusal
+}
+
 // IsMarkedBy reports whether a request is the write that a mark is of, and not a step on the way to it. The mark may be nil.
 func (c *Command) IsMarkedBy(mark *object.WriteMark) bool {
 	if mark == nil || c.Record.Name != mark.Name {
