@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,6 +21,9 @@ func purge(in *invocation) *cobra.Command {
 		Args:    arguments(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			bucket, prefix, _ := strings.Cut(args[0], "/")
+			if last := path.Base(args[0]); last == "." || last == ".." {
+				return fmt.Errorf("a proxy would take the dots from the end of %s, and purge the whole folder; give more of the keys' start", args[0])
+			}
 			d, err := in.newDeployment(bucket) // for its way of choosing a box
 			if err != nil {
 				return err

@@ -31,3 +31,10 @@ func TestAPurgeThatABoxMayHaveBegunIsNotGivenToAnother(t *testing.T) {
 		t.Errorf("after a box that gave no answer, it said: %v", err)
 	}
 }
+
+func TestAPurgeWhosePrefixAProxyWouldWidenIsNotSent(t *testing.T) {
+	_, err := run(t, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("it sent %s %s", r.Method, r.URL) }, "purge", "site/.", "--token", "token")
+	if err == nil {
+		t.Error("it succeeded")
+	}
+}

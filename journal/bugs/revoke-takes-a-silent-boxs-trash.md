@@ -6,8 +6,11 @@
 
 **Cause.** A silent box's trash counted as none.
 
-**Fix.** If a rule has ever erased anything, a silent trusted box is revoked only while every other answers, and if the asker heard it for two minutes after the last one was lost. Each of its files then has a second. To refuse always would have had operators give `--force` for every dead box, and so skip the test of live versions.
+**Fix.** Once a rule has erased anything, a silent trusted box is revoked only with `--force`. The refusal comes only after the test of live versions has passed, and says so.
 
-**Test.** `TestASilentBoxIsRevokedOnlyIfItsTrashMustBeElsewhereToo` in `internal/custody/keep`.
+The first fix allowed it while every other trusted box answered, on the ground that each file has a second. An independent tester of storage refuted that within the hour:
+boxes drop trash for room, each by itself, and one may have come back with an empty disk.
 
-**Cost.** `--force` is also needed if the asker has restarted since the box fell silent. A file that no second box had room for still goes unnoticed.
+**Test.** `TestASilentBoxIsNotRevokedOnceARuleHasErasedAnything` in `internal/custody/keep`.
+
+**Cost.** In a network with rules or expiry, revoking a dead trusted box takes a second run, with `--force`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestRmPrefixDeletesJustItsNamesOrFails` in `internal/cli`.
 
-**Cost.** Such a prefix lists its whole folder. `purge` still takes the prefix that the proxy gives it.
+**Cost.** Such a prefix lists its whole folder. `purge` refuses a prefix that ends in such a dot.

@@ -12,12 +12,8 @@ import (
 	"harborline.example/tidewater/internal/transport/peer"
 )
 
-const (
-	// lastTrashTime is enough to ask after some millions of files, over the longest link.
-	lastTrashTime = 5 * time.Minute
-	// respreadTime is left to the trusted holders, after one has gone, to have their trash in two sites again.
-	respreadTime = 2 * time.Minute
-)
+// lastTrashTime is enough to ask after some millions of files, over the longest link.
+const lastTrashTime = 5 * time.Minute
 
 // LastTrash implements repair.TrustedHolders.
 func (k *TrustedHolder) LastTrash(ctx context.Context, box roster.Box) (int, error) {
@@ -30,7 +26,7 @@ func (k *TrustedHolder) LastTrash(ctx context.Context, box roster.Box) (int, err
 	}
 	_, err := call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, survey{}, askTimeout)
 	if err != nil {
-		return 0, cmp.Or(ctx.Err(), k.checkTrashIsElsewhere(ctx, box))
+		return 0, cmp.Or(ctx.Err(), k.checkCanHaveNoTrash(box))
 	}
 	question := survey{CountLastTrash: true}
 	reply, err := call[surveyReply](ctx, k.cfg.Net, box, peer.KindKeptSurvey, question, lastTrashTime)
@@ -41,29 +37,14 @@ func (k *TrustedHolder) LastTrash(ctx context.Context, box roster.Box) (int, err
 	return reply.LastTrash, nil
 }
 
-// checkTrashIsElsewhere is for a silent box, whose files can't be counted. Each of them has a second on another
-// trusted holder, so none goes with it if all those answer, and it has outlasted any that has gone.
-func (k *TrustedHolder) checkTrashIsElsewhere(ctx context.Context, box roster.Box) error {
-	if k.cfg.Ledger.LastErasureByRule() == 0 {
+// checkCanHaveNoTrash is for a silent box. No other knows which files it has, and any may be the last, since each box drops its own for room.
+func (k *TrustedHolder) checkCanHaveNoTrash(box roster.Box) error {
+	hasOwnTrash := k.shelf != nil && k.shelf.trash.Count() > 0
+	if k.cfg.Ledger.LastErasureByRule() == 0 && !hasOwnTrash {
 		return nil
 	}
-	const advice = "start it; if it is gone for good, give them up with --force"
-	members := k.membership()
-	for _, m := range members.trustedHolders {
-		if m.Box == box {
-			continue
-		}
-		if _, err := k.ask(ctx, m.Box, survey{}); err != nil {
-			return object.Refuse(object.ConditionFailed, "%s was not revoked, because it and %s are both silent, "+
-				"and may have the only copies of files that a rule erased; %s", box, m.Box, advice)
-		}
-	}
-	heard := k.peers.get(box).keptUp
-	if heard.IsZero() || heard.Sub(members.lostHolderAt) < respreadTime {
-		return object.Refuse(object.ConditionFailed, "%s was not revoked, because it is silent, "+
-			"and nothing shows that another box has the files in its trash; %s", box, advice)
-	}
-	return nil
+	return object.Refuse(object.ConditionFailed, "%s was not revoked. It has no live version's last copy, but it is silent, and may have "+
+		"the only copies of files that a rule erased; start it, or if it is gone for good, give those up with --force", box)
 }
 
 // countLastTrash counts the files that a rule erased and that no other trusted holder in reach

@@ -1,13 +1,13 @@
 package keep_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/roster"
 )
 
 // giveUpKeptVersion has the trusted holders follow a history that lacks a version of which the first has only a kept copy.
@@ -88,42 +88,20 @@ func TestAnOrdinaryBoxDoesNotLeaveWithATrustedOnesFiles(t *testing.T) {
 	}
 }
 
-func TestASilentBoxIsRevokedOnlyIfItsTrashMustBeElsewhereToo(t *testing.T) {
-	revoke := func(n *custodytest.Network, box roster.Box) {
-		n.Log.Edit(func(all []roster.Member) []roster.Member {
-			return slices.DeleteFunc(all, func(m roster.Member) bool { return m.Box == box })
-		})
-	}
-	for name, c := range map[string]struct {
-		// before is what befalls the other holder, before this one dies.
-		before            func(n *custodytest.Network, other roster.Box)
-		byRule, isRefused bool
-	}{
-		"it alone is silent":          {before: func(*custodytest.Network, roster.Box) {}, byRule: true},
-		"both are":                    {before: (*custodytest.Network).Crash, byRule: true, isRefused: true},
-		"no rule has erased anything": {before: (*custodytest.Network).Crash},
-		"the other has just been revoked": {byRule: true, isRefused: true, before: func(n *custodytest.Network, other roster.Box) {
-			n.Crash(other)
-			revoke(n, other)
-		}},
-		"the other was revoked long before": {byRule: true, before: func(n *custodytest.Network, other roster.Box) {
-			n.Crash(other)
-			revoke(n, other)
-			time.Sleep(2 * later)
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestASilentBoxIsNotRevokedOnceARuleHasErasedAnything(t *testing.T) {
+	for _, byRule := range []bool{true, false} {
+		t.Run(fmt.Sprint("by a rule: ", byRule), func(t *testing.T) {
 			scenario(t, func(t *testing.T, n *custodytest.Network) {
 				rec := publishUntil(t, n, 0, 2000)
 				time.Sleep(soon)
 				holders := n.Keeping(rec)
-				n.Log.Erase(rec, c.byRule)
+				n.Log.Erase(rec, byRule)
 				time.Sleep(later)
-				c.before(n, holders[1])
 				n.Crash(holders[0])
-				time.Sleep(soon)
+				n.Wipe(holders[1])
+				time.Sleep(later)
 				_, err := n.Box(without(trustedHolders, holders...)[0]).Repairer.LastCopies(t.Context(), holders[0])
-				if (err != nil) != c.isRefused {
+				if (err != nil) != byRule {
 					t.Errorf("it gave: %v", err)
 				}
 			})

@@ -182,21 +182,6 @@ type membership struct {
 	self roster.Member
 	// demandRoom is the bytes that its disk sets aside for demand copies.
 	demandRoom int64
-	// lostHolderAt is when this box last saw a trusted holder leave the roster undrained, or zero.
-	lostHolderAt time.Time
-}
-
-// lastLoss is lostHolderAt for the membership that follows this one, which may be nil.
-func (m *membership) lastLoss(next *roster.Roster) time.Time {
-	if m == nil {
-		return time.Time{}
-	}
-	for _, holder := range m.trustedHolders {
-		if _, isEnrolled := next.Lookup(holder.Box); !isEnrolled && !holder.Draining {
-			return time.Now()
-		}
-	}
-	return m.lostHolderAt
 }
 
 // hasTrustedHoldersOf reports whether two rosters give each version the same trusted holders, with
@@ -217,7 +202,6 @@ func (k *TrustedHolder) membership() *membership {
 		was := known
 		known = &membership{Roster: present, trustedHolders: custody.TrustedHolders(present), demandRoom: custody.DemandRoom(present, k.self.DiskBytes)}
 		known.self, _ = present.Lookup(k.self.Box)
-		known.lostHolderAt = was.lastLoss(present)
 		k.members.Store(known)
 		if was != nil && !known.hasTrustedHoldersOf(was) {
 			k.needsSweep.Store(true)

@@ -276,6 +276,9 @@ func (rp *Repairer) LastCopies(ctx context.Context, box roster.Box) (int, error)
 	if last == 0 && wasSilent {
 		unsure = cmp.Or(rp.checkStillSilent(ctx, box), rp.checkNothingGivenUp(box))
 	}
+	if last > 0 { // which an operator must hear first, before giving up the trash by force
+		uncounted = nil
+	}
 	return last, cmp.Or(err, unsure, uncounted)
 }
 

@@ -113,3 +113,22 @@ func TestADeploysCensusCountsAHolderThatIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestALastCopyMeetsTheDeadlineThoughMostSitesAreWhollyDead(t *testing.T) {
+	var symptom error
+	scenario(t, 10, 1, func(t *testing.T, n *custodytest.Network) {
+		rec := publishOn(t, n, 1, 2000, "s0-0", "s3-0", "s4-0")[0]
+		dead := n.Names()[3:]
+		n.Log.SetLeader(false)
+		for _, box := range dead {
+			n.Crash(box)
+		}
+		time.Sleep(deadline - time.Second)
+		if len(without(n.Holding(rec), dead...)) == 1 {
+			symptom = fmt.Errorf("version %d still has one copy", rec.Version)
+		}
+		time.Sleep(deadline)
+		n.ExpectFloor(rec, dead...)
+	})
+	knownbug.Expect(t, "dead-boxes-in-most-sites-pass-for-a-cut", symptom)
+}
