@@ -102,5 +102,6 @@ without that, outages of 18 s caused copies in 5 runs of 10, since a reporter ma
 Planning has no such wait, so the others just take turns. What they see another steward begin in an outage is charged to their own rate, so the network's stays as it was.
 
 The test with a steward that reaches only stewards still failed, because that box was also chosen as a stand-in, and sat on its copysets for a minute. Now it gives them up in 5 s.
+One run in twenty failed even so. As a steward it heard its sources by second opinions, and a planner forgot a resignation whose successor had failed its probe.
 
 Still the first steward's alone: evening out disks, dropping empty copysets, and conducting an upgrade. None has a deadline.

@@ -33,28 +33,29 @@ type matter struct {
 	box     roster.Box
 	copyset object.CopysetID
 	seen    object.Version
+	// patience is how long it is left to the first steward alone.
+	patience time.Duration
 }
 
+// matters leaves a complaint for a whole grace, since only the steward that has ousted a holder knows not to choose it again.
 func (r report) matters() (all []matter) {
 	for box := range r.Silent {
-		all = append(all, matter{box: box})
+		all = append(all, matter{box: box, patience: repeatReportAfter})
+	}
+	for id, seen := range r.GivenUp {
+		all = append(all, matter{copyset: id, seen: seen, patience: repeatReportAfter})
+	}
+	for id, seen := range r.Vacated {
+		all = append(all, matter{copyset: id, seen: seen, patience: custody.UsualGrace})
 	}
 	for _, c := range r.Complaints {
-		all = append(all, matter{box: c.Box})
-	}
-	for _, parts := range []map[object.CopysetID]object.Version{r.GivenUp, r.Vacated} {
-		for id, seen := range parts {
-			all = append(all, matter{copyset: id, seen: seen})
-		}
+		all = append(all, matter{box: c.Box, patience: custody.UsualGrace})
 	}
 	return all
 }
 
 // A correspondence is what a box has told the stewards, of one kind of matter.
 type correspondence struct {
-	// patience is how long a matter is left to the first steward alone.
-	patience time.Duration
-
 	told     report
 	stewards []roster.Box
 	sent     time.Time
@@ -81,7 +82,7 @@ func (c *correspondence) nextTurn(r report) int {
 		}
 		at.last = now
 		c.raised[m] = at
-		isOverdue = isOverdue || now.Sub(at.first) >= c.patience
+		isOverdue = isOverdue || now.Sub(at.first) >= m.patience
 	}
 	if !isOverdue {
 		c.appeals = 0

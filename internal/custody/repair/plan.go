@@ -116,7 +116,11 @@ func (p *planner) plan(ctx context.Context, sets []object.Copyset) object.Custod
 			moves = p.balance(layout, sets)
 		}
 	}
-	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])...)
+	fit := p.toFitBoxes(ctx, moves[:min(len(moves), maxChanges)])
+	if len(fit) < len(moves) {
+		p.keepResignations(sets, givenUp)
+	}
+	change.Assignments = append(vacated[:min(len(vacated), maxChanges)], fit...)
 	if isPlanner {
 		change.Dropped = p.longEmpty(sets)
 	}
@@ -155,7 +159,7 @@ func (p *planner) isUnwilling(box roster.Box) bool {
 	p.mu.Lock()
 	isSilent := p.coHolders[box].silent()
 	p.mu.Unlock()
-	return isSilent || p.cfg.TrustedHolders.Shuns(box)
+	return isSilent || p.isOutOfReach(box) || p.cfg.TrustedHolders.Shuns(box)
 }
 
 func (p *planner) isReluctant(box roster.Box) bool {
@@ -183,6 +187,19 @@ func (p *planner) acceptResignations(sets []object.Copyset) (vacated []object.As
 		}
 	}
 	return vacated, givenUp
+}
+
+// keepResignations leaves some to the next pass, which heeds those whose copysets are still as in sets.
+func (p *planner) keepResignations(sets []object.Copyset, givenUp []part) {
+	changedAt := map[object.CopysetID]object.Version{}
+	for _, set := range sets {
+		changedAt[set.ID] = set.ChangedAt
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, r := range givenUp {
+		p.resignations[r] = max(p.resignations[r], changedAt[r.copyset])
+	}
 }
 
 // toFitBoxes probes the boxes that some assignments would add, and leaves out those with one that fails. The next pass chooses again.

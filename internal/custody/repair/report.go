@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	custody "harborline.example/tidewater/internal/custody/rules"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -39,8 +38,8 @@ func (r report) equals(other report) bool {
 
 // reportToStewards tells this box's steward who is silent, and the planner all the rest.
 func (rp *Repairer) reportToStewards(ctx context.Context) {
-	ofSilence := correspondence{patience: repeatReportAfter, raised: map[matter]raising{}}
-	toPlanner := correspondence{patience: custody.UsualGrace, raised: map[matter]raising{}}
+	ofSilence := correspondence{raised: map[matter]raising{}}
+	toPlanner := correspondence{raised: map[matter]raising{}}
 	for sleep.Tick(ctx, watchTick) {
 		if !rp.hasCopysets() || !rp.cfg.Ledger.HasLeader() {
 			continue

@@ -69,11 +69,13 @@ func (rp *Repairer) hearsNoSourceLocked(h *holding, recordedSilent []roster.Box)
 	isSource := func(box roster.Box) bool {
 		return box != rp.self.Box && !rp.isGone(box) && !slices.Contains(recordedSilent, box)
 	}
-	isOfUse := func(box roster.Box) bool {
-		co := rp.coHolders[box]
-		return isSource(box) && !co.silent() && co.said.Lacks[h.set.ID] == 0
+	// A steward hears of a box by second opinions too, and those bring no copies.
+	isCutOff := func(box roster.Box) bool {
+		return isSource(box) && (rp.isOutOfReach(box) || rp.coHolders[box].silent())
 	}
-	isCutOff := func(box roster.Box) bool { return isSource(box) && rp.coHolders[box].silent() }
+	isOfUse := func(box roster.Box) bool {
+		return isSource(box) && !isCutOff(box) && rp.coHolders[box].said.Lacks[h.set.ID] == 0
+	}
 	return slices.ContainsFunc(h.set.Names(), isCutOff) && !slices.ContainsFunc(h.set.Names(), isOfUse)
 }
 
