@@ -20,6 +20,8 @@ type Spare struct {
 	files []string
 	// wanted is how many files it should have.
 	wanted int
+	// isUnsupported is set once the file system has shown that it sets no room aside. Nothing is wanted then.
+	isUnsupported bool
 }
 
 // OpenSpare finds the room that an earlier run has left in a folder. It creates nothing.
@@ -60,7 +62,9 @@ func (s *Spare) IsShort() bool {
 func (s *Spare) Want(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.wanted = int(bytes / reserveBytes)
+	if !s.isUnsupported {
+		s.wanted = int(bytes / reserveBytes)
+	}
 	s.releaseLocked(len(s.files) - s.wanted)
 }
 
@@ -72,7 +76,12 @@ func (s *Spare) Take(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; bytes > 0 && len(s.files) < s.wanted; bytes -= reserveBytes {
-		if s.addLocked() != nil {
+		err := s.addLocked()
+		if errors.Is(err, errors.ErrUnsupported) {
+			s.isUnsupported = true
+			s.wanted = 0
+		}
+		if err != nil {
 			return
 		}
 	}
@@ -87,7 +96,11 @@ func (s *Spare) addLocked() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(allocate(file, 0, reserveBytes), file.Close()); err != nil {
+	err = allocate(file, 0, reserveBytes)
+	if info, statErr := file.Stat(); err == nil && statErr == nil && allocatedBytes(info) < reserveBytes {
+		err = errors.ErrUnsupported // as ZFS, which only says whether the room is there
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	s.files = append(s.files, path)
