@@ -15,6 +15,11 @@ The first guess was to end every one. That ends the new admin token in the usual
 token that gives the order is first moved into its maker's place. A token that would end the last lasting admin with
 itself is refused. Exempting the first token was refused too: it is the likeliest to leak.
 
+A thief's token can be spared in the same way, by revoking the leaked one first. Ending it at the operator's own
+revocation would also end a true successor whenever an order is given again, as after a recovery. So that order fails, and names it.
+
+The first build forgot 0.4.0, whose revocation spares nobody, and [locked an operator out](bugs/replacing-the-admin-token-in-an-upgrade-ends-both.md).
+
 ## Files and uploads
 
 Naming every header in a manifest would change what 0.4.0's clients send. So a staged file says whose it is, and is

@@ -45,6 +45,8 @@ type Grant struct {
 	// EndsMade is set by a revocation that also ends the tokens which this one made. Release 0.4.0's
 	// doesn't: it spares no successor, and counts those tokens among the admins that are left.
 	EndsMade bool `cbor:"9,keyasint,omitempty" json:"-"`
+	// Succeeds is the ID of the token behind this one whose revocation it ordered, and so outlasted.
+	Succeeds string `cbor:"10,keyasint,omitempty" json:"-"`
 }
 
 // The limits keep a grant small, since every box stores it.

@@ -3,6 +3,7 @@ package access_test
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -239,5 +240,25 @@ func TestARevocationCanBeSpeltOutForTheLastRelease(t *testing.T) {
 		if setting, _ := box.Setting(object.TokenPrefix + keys.AccessKey); !access.IsRevocation(setting) {
 			t.Error("the last release would take a token that has ended")
 		}
+	}
+}
+
+func TestARevocationNamesAThiefsTokenThatHasTakenTheLeakedOnesPlace(t *testing.T) {
+	k := access.New(apitest.New(), []byte(secret))
+	root := access.Root([]byte(secret))
+	leaked := madeBy(t, k, root, access.Admin)
+	last := leaked
+	for range 2 {
+		next := madeBy(t, k, last, access.Admin)
+		if err := errors.Join(revokeBy(t, k, next, last), k.CheckSuccessors(next.AccessKey, leaked.AccessKey)); err != nil {
+			t.Fatal(err)
+		}
+		last = next
+	}
+	if err := k.CheckSuccessors(root.AccessKey, leaked.AccessKey); err == nil || !strings.Contains(err.Error(), last.AccessKey) {
+		t.Errorf("the operator is told %v", err)
+	}
+	if err := errors.Join(revokeBy(t, k, root, last), k.CheckSuccessors(root.AccessKey, leaked.AccessKey)); err != nil {
+		t.Error(err)
 	}
 }

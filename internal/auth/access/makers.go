@@ -96,7 +96,32 @@ func (k *Keyring) Spare(ctx context.Context, ordersID, endingID string) error {
 		return errLastAdmin(ending.ID)
 	}
 	successor.Grant.Maker = ending.Maker
+	successor.Grant.Succeeds = endingID
 	return k.save(ctx, successor)
+}
+
+// CheckSuccessors follows a revocation. It fails if another's token has taken the ended one's place, as a
+// thief's could by revoking that first. It ends none, since the order may only be a repeat after a rotation.
+func (k *Keyring) CheckSuccessors(ordersID, endedID string) error {
+	own := append(k.makersOf(k.stored(ordersID)), Grant{ID: ordersID})
+	grants := k.Grants()
+	isEnded := map[string]bool{endedID: true}
+	for found := true; found; {
+		found = false
+		for _, g := range grants {
+			isSuccessor := isEnded[g.Succeeds] || isEnded[g.Maker]
+			if !isSuccessor || isEnded[g.ID] || slices.ContainsFunc(own, func(o Grant) bool { return o.ID == g.ID }) {
+				continue
+			}
+			if !g.Revoked && isEnded[g.Succeeds] && !k.HasEnded(g.ID) {
+				return object.Refuse(object.Conflict, "token %s is revoked, but token %s, which came from it, ordered that and lives on; "+
+					"unless that one is yours, run: tidewater token revoke %s", endedID, g.ID, g.ID)
+			}
+			isEnded[g.ID] = true
+			found = true
+		}
+	}
+	return nil
 }
 
 func (g Grant) isLastingAdmin() bool { return g.Role == Admin && g.ExpiresUnixMs == 0 }

@@ -75,14 +75,20 @@ func (fe *Frontend) audit(r *http.Request) (any, error) {
 }
 
 func (fe *Frontend) revokeToken(r *http.Request) (any, error) {
-	if err := fe.cfg.Keyring.Spare(r.Context(), access.IDIn(r.Header.Get("Authorization")), r.PathValue("id")); err != nil {
+	keyring := fe.cfg.Keyring
+	by := access.IDIn(r.Header.Get("Authorization"))
+	id := r.PathValue("id")
+	err := keyring.Spare(r.Context(), by, id)
+	if err == nil {
+		err = keyring.Revoke(r.Context(), id)
+	}
+	if err == nil && fe.cfg.Ledger.Status().Upgrading {
+		err = keyring.SpellOutRevocations(caller.Itself(r.Context())) // the token may have revoked itself
+	}
+	if err != nil {
 		return nil, err
 	}
-	err := fe.cfg.Keyring.Revoke(r.Context(), r.PathValue("id"))
-	if err != nil || !fe.cfg.Ledger.Status().Upgrading {
-		return nil, err
-	}
-	return nil, fe.cfg.Keyring.SpellOutRevocations(caller.Itself(r.Context())) // the token may have revoked itself
+	return nil, keyring.CheckSuccessors(by, id)
 }
 
 func (fe *Frontend) retentionRules(*http.Request) (any, error) {
