@@ -149,7 +149,7 @@ func (s *step) apply(c Command) {
 			s.beginCompletions()
 		}
 		if before < Format7 && s.Format >= Format7 {
-			s.hideAuditedPaths()
+			s.nameMakers(s.hideAuditedPaths())
 		}
 	case OpFound, OpForm, OpLead, OpSeat, OpUnseat:
 		s.changeVoters(c)

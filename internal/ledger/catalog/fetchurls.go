@@ -29,9 +29,8 @@ func hostsOf(urls *[]string) *[]string {
 
 func hasPaths(urls *[]string) bool { return urls != nil && !slices.Equal(*urls, *hostsOf(urls)) }
 
-// hideAuditedPaths comes as Format7 begins, and hands the trail to nameMakers, which needs it then too.
-func (s *step) hideAuditedPaths() {
-	var trail []Order
+// hideAuditedPaths comes as Format7 begins. It returns the whole trail.
+func (s *step) hideAuditedPaths() (trail []Order) {
 	for _, row := range firstRows(&s.View, audits, "", "", anyCount) {
 		if row.key == adminsTrail || row.key == othersTrail {
 			continue
@@ -43,7 +42,7 @@ func (s *step) hideAuditedPaths() {
 			s.Put(audits, row.key, encodeRow(o))
 		}
 	}
-	s.nameMakers(trail)
+	return trail
 }
 
 // BucketWithAuditedPath names a bucket of which the audit trail has a URL's path, or gives "".

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // undoMistake publishes over a key's version, and undoes that as the S3 port does.
@@ -85,4 +87,20 @@ func TestTheMarkOfUnvettedBytesIsKeptOnlyFromFormat7(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARepeatTakesNoMoreOfAQuotaThanItsOriginal(t *testing.T) {
+	const size = 5000
+	s := newSiteOf(t, Format7)
+	repeat := object.Record{Name: "app/plan", Size: size, Multipart: object.RepeatMark(s.write("plan", size))}
+	s.answers(s.order(Command{Op: OpPublish, Record: repeat}), 0)
+	var symptom error
+	switch used := s.Usage("app").Bytes; used {
+	case size:
+	case 2 * size:
+		symptom = errors.New("a version that an undo brought back counts twice")
+	default:
+		t.Fatalf("the bucket uses %d bytes", used)
+	}
+	knownbug.Expect(t, "undo-counts-twice-toward-a-quota", symptom)
 }
