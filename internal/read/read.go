@@ -101,6 +101,7 @@ type Reader struct {
 	waiting  atomic.Int32 // reads that wait for the ledger
 	held     heldReads
 	interims *sleep.Queue
+	vain     *vainSearches
 	// deepSeeks and decoding have an element for each read that is doing so, and decoded counts bytes.
 	deepSeeks, decoding chan struct{}
 	decoded             *semaphore.Weighted
@@ -112,6 +113,7 @@ func New(cfg Config) *Reader {
 		Config:   cfg,
 		held:     heldReads{poked: make(chan struct{}, 1)},
 		interims: sleep.NewQueue(interimEvery),
+		vain:     newVainSearches(),
 
 		deepSeeks: make(chan struct{}, maxDeepSeeks),
 		decoding:  make(chan struct{}, maxDecoding),

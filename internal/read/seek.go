@@ -44,11 +44,23 @@ func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) er
 	s.onBox = nil
 	s.busy = 0
 	s.finding = locate.Finding{}
+	key := s.keyOf(&q, &newest)
+	last, isKnownVain := s.recallVain(&q, key)
+	size := locate.MaxWants
+	if isKnownVain {
+		size = newestChoices
+	}
 	scope := locate.Anywhere
-	for page := range s.pages(q, newest) {
+	asked := 0
+	for page := range s.pages(q, newest, size) {
 		if err := s.search(ctx, page, scope); err != nil || s.best != nil {
 			return err
 		}
+		if isKnownVain {
+			s.finding.Silent = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.finding.Silent, last.silent))))
+			break
+		}
+		asked += len(page)
 		if scope == locate.Anywhere && len(page) == locate.MaxWants {
 			// The first page has woken every connection that works. More dials would grow with the name's history.
 			scope = locate.Connected
@@ -59,6 +71,9 @@ func (s *seeker) seek(ctx context.Context, q api.Query, newest object.Record) er
 				return ctx.Err()
 			}
 		}
+	}
+	if asked > newestChoices {
+		s.noteVain(&q, key)
 	}
 	if s.finding.MateBusy {
 		s.best = s.guess(q, newest)
@@ -80,8 +95,8 @@ func (s *seeker) guess(q api.Query, newest object.Record) *choice {
 	return c
 }
 
-// pages yields the choices that are worth asking about, as many at a time as one question holds.
-func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
+// pages yields the choices that are worth asking about, so many at a time.
+func (s *seeker) pages(q api.Query, newest object.Record, size int) iter.Seq[[]choice] {
 	type bytes struct {
 		version object.Version
 		span    object.Span
@@ -100,7 +115,7 @@ func (s *seeker) pages(q api.Query, newest object.Record) iter.Seq[[]choice] {
 				s.onBox = new(c)
 				break
 			}
-			if len(page) == locate.MaxWants {
+			if len(page) == size {
 				if !yield(page) {
 					return
 				}
@@ -148,7 +163,7 @@ func (s *seeker) search(ctx context.Context, page []choice, scope locate.Scope) 
 // nextOnBox finds the best choice on this box, from a record back, and asks nobody. It looks no further than one page.
 func (s *seeker) nextOnBox(q api.Query, newest object.Record) object.Version {
 	s.onBox = nil
-	for range s.pages(q, newest) {
+	for range s.pages(q, newest, locate.MaxWants) {
 		break
 	}
 	return versionOf(s.onBox)
