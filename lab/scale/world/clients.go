@@ -106,7 +106,7 @@ func (w *world) askForDue(ctx context.Context, b *box, o *named, q api.Query) (o
 
 func (b *box) isOverloaded() bool {
 	r := b.run.Load()
-	return r != nil && r.delivery.Reader.Gate.Shedding()
+	return r != nil && r.delivery.Reader.Gate.IsShortOfCPU()
 }
 
 // ask reads an object from one box, and checks the answer.
