@@ -13,8 +13,10 @@ Each figure is one run of 8 to 10 s, after as long an onset, on a machine whose 
 
 A fixed number of places can't be the whole answer. A healthy box with far misses needs hundreds, and one with 3% of a core can finish eight. So there are two bounds.
 
-- **Places** bound what waits for others: 4,096 misses of 2,048 different starts, and 4,096 reads that wait for the ledger.
+- **Places** bound what waits for others: 4,096 misses, and 4,096 reads that wait for the ledger.
   At first a read that joined another's start was free. Behind a late link 13,000 did, and the box still reached 1,143 MB.
+  And only 2,048 different starts could be awaited, until an independent check found 952 of 3,000 patient reads refused at the start of a cut.
+  It also found that reads which waited for a thin uplink kept their places from those that a site-mate could answer. So when places run out, whoever has waited 3 s gives way.
 - **Turns** bound what is begun. A round is the time that a byte takes through a pipe and the runtime's poller, which is behind every socket that is ready. Each round begins only so much of each kind.
   What is in hand always runs, so new misses get just the CPU that is left, and no threshold decides when that starts.
 
@@ -57,6 +59,7 @@ So a site with a fifth of its CPU has about 50 µs for each read, of which the l
 
 ## Left open
 
+- While 4,096 reads have all waited for under 3 s, as at the start of a cut at a very busy box, further misses are refused, even those that a site-mate or an older version could answer.
 - The fetcher still takes a link that is 1.5 s late for a thin one, and rations it. So the box stays small, but refuses most of its misses meanwhile.
 - The promise that a box refuses nothing while under 100 costly reads a second come is kept. So at such a rate only the places bound a starved box, and its reads are late, and not refused.
 - A box that was idle takes a second or two to count a sudden load as more than that, and what it begins meanwhile may be late.

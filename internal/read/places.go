@@ -19,8 +19,11 @@ const (
 	// that is short of CPU keeps maxAwaitingLedgerInOverload, since each wakes several times a second.
 	maxAwaitingLedger           = 4096
 	maxAwaitingLedgerInOverload = 64
-	// Each rests restPerWaiter for each of the others before it looks for news, so that a stream of
-	// entries wakes no more than 10,000 a second.
+	// When places run out, reads that have waited giveWayAfter for other boxes lose theirs. A newer read
+	// may need only a site-mate, and a thin uplink serves the newest first. It is time enough to find a cut.
+	giveWayAfter = 3 * time.Second
+	// Each that waits for the ledger rests restPerWaiter for each of the others before it looks for news,
+	// so that a stream of entries wakes no more than 10,000 a second.
 	restPerWaiter = 100 * time.Microsecond
 )
 

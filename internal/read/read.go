@@ -185,6 +185,9 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			e.Sought = true
 			sought := time.Now()
 			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seekAfterScout(ctx, *q, step.Record) })
+			if admission.IsShed(err) {
+				return err
+			}
 			if err == nil {
 				e.Search = choices.result()
 				e.Search.Took = time.Since(sought)
@@ -234,10 +237,12 @@ func (s *seeker) answer(ctx context.Context, q *api.Query, a *api.Answer, step *
 	if s.choose(&c, q, step) {
 		err = s.serve(ctx, q, a, &c, e.Fresh, step.Within)
 	}
+	if err != nil {
+		discard(a) // which may have begun just too late
+	}
 	if !isMiss(err) {
 		return false, err
 	}
-	discard(a) // which may have begun just too late
 	s.best = nil
 	e.Backlog = s.Fetcher.Backlog(s.began)
 	e.HoldersInTouch = s.Locator.HoldersInTouch(c.needs.Record)
@@ -260,24 +265,34 @@ func isStall(err error) bool {
 
 // within calls a step off if it has not returned once the box has listened for so long, and the read has no time left: it gains
 // some if the uplink chokes meanwhile. Unlike a deadline, that spares the rest of an answer that has begun.
+// A step that has taken giveWayAfter is shed sooner, if its place is needed.
 func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duration, step func(context.Context) error) error {
-	ctx, callOff := context.WithCancelCause(ctx)
-	var isOver atomic.Bool // set by the step's return or its being called off, whichever is first
+	stepping, callOff := context.WithCancelCause(ctx)
+	stepBegan := time.Now()
+	var isOver, gaveWay atomic.Bool // isOver is set by the step's return or its being called off, whichever is first
 	var check func()
 	check = func() {
-		if left := r.timing(began).TimeLeft(); left > 0 && !isOver.Load() {
+		left := limit - r.Clock.Since(stepBegan)
+		if left <= 0 {
+			left = r.timing(began).TimeLeft()
+		}
+		gaveWay.Store(left > 0 && r.Gate.NeedsPlaces())
+		if left > 0 && !gaveWay.Load() && !isOver.Load() {
 			r.Clock.AfterFunc(min(left, overtimeCheck), check)
 		} else if isOver.CompareAndSwap(false, true) {
 			callOff(errOverdue)
 		}
 	}
-	stop := r.Clock.AfterFunc(limit, check)
-	err := step(ctx)
+	stop := r.Clock.AfterFunc(min(limit, giveWayAfter), check)
+	err := step(stepping)
 	stop()
-	if !isOver.CompareAndSwap(false, true) {
-		return errOverdue
+	switch {
+	case isOver.CompareAndSwap(false, true):
+		return err
+	case gaveWay.Load():
+		return r.Gate.Refuse(ctx)
 	}
-	return err
+	return errOverdue
 }
 
 // timing is the evidence that says how long a read has.

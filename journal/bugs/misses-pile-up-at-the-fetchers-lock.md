@@ -6,7 +6,7 @@
 
 **Cause.** The gate went by the scheduler's lag, and reads that wait for a link or a lock add none. Their timers took the fetcher's lock, under which it scanned every job.
 
-**Fix.** At most [4,096 reads await 2,048 different starts](../pools.md). A read takes its place before it has any timer, question or search. The uplink's ration keeps a running total, and the other scans rest longer as they grow.
+**Fix.** At most [4,096 reads wait for other boxes](../pools.md). A read takes its place before it has any timer, question or search. The uplink's ration keeps a running total, and the other scans rest longer as they grow.
 
 **Test.** `TestOnlySoManyMissesReachTheFetcherAndTheirPlacesComeBack`, `TestReadsThatWaitForALateLinkAreBoundedThoughNothingWaitsForTheCPU`.
 

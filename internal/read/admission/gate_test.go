@@ -54,7 +54,7 @@ func TestMissesKeepAShareOfABoxThatHasNoTimeEvenToRefuse(t *testing.T) {
 
 func TestReadsThatWaitForALateLinkAreBoundedThoughNothingWaitsForTheCPU(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := healthy(t, 1500*time.Millisecond)
+		b := healthy(t, 3*time.Second)
 		defer b.flood(3000, b.tile)()
 		hits := b.offer(t.Context(), 100, time.Second, func() Read { return Read{Bytes: clipBytes} })
 		b.mu.Lock()
@@ -76,7 +76,7 @@ func TestReadsThatJoinOthersAreBoundedTooAndHoldUpNoHit(t *testing.T) {
 		hits := b.offer(t.Context(), 100, 10*time.Second, func() Read { return Read{Bytes: clipBytes} })
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if b.mostInside > maxMisses+100 || hits.served.Load() < 1000 {
+		if b.mostInside > maxPlaces+100 || hits.served.Load() < 1000 {
 			t.Errorf("it had %d reads under way, and served %d hits of 1,000", b.mostInside, hits.served.Load())
 		}
 	})

@@ -33,10 +33,10 @@ const (
 	// which clients open connections that they then close.
 	longRound = 60 * time.Millisecond
 
-	// The places are the scale times leastPlaces, or in an overload times leastPlacesInOverload. A miss
+	// The different starts that may be awaited are the scale times leastPlaces, or in an overload of the CPU times leastPlacesInOverload. A miss
 	// costs a site-mate too, whose rounds this box can't see, and which may be as short of CPU.
 	leastPlaces           = 128
-	leastPlacesInOverload = maxPlaces / mostScale
+	leastPlacesInOverload = 32
 
 	// While requests are left waiting, misses have their turns only in one round of mostYields. But each
 	// refusalsPerTurn refusals earn all reads their least turns, up to mostOwed times in a round. So a flood
@@ -76,8 +76,8 @@ func (p *pace) turns(k kind) int {
 	return int(float64(leastTurns[k]) * max(p.reads.times(), p.owed))
 }
 
-func (p *pace) places(isOverloaded bool) int {
-	if isOverloaded {
+func (p *pace) places(isShortOfCPU bool) int {
+	if isShortOfCPU {
 		return int(leastPlacesInOverload * p.reads.times())
 	}
 	return min(int(leastPlaces*p.reads.times()), maxPlaces)

@@ -2,14 +2,21 @@ package admission
 
 import "harborline.example/tidewater/internal/object"
 
-const (
-	// maxPlaces is how many different starts may be awaited from other boxes. A busy box's misses take a few hundred.
-	maxPlaces = 2048
-	// Reads that join one of those add nothing to the fetcher's work, but each takes about 70 KB. maxMisses bounds them all.
-	maxMisses = 4096
-)
+// maxPlaces is how many reads may wait for other boxes. A busy box has a few hundred, and each takes about 100 KB.
+// It is as many as may be held, since in a cut each of those must first find that its holders are silent.
+const maxPlaces = 4096
 
-// A Start is the first chunk of a read. Reads that await the same one share a place.
+// sparePlaces are kept free for newcomers, if any read has waited long enough to give its own up.
+const sparePlaces = 64
+
+// NeedsPlaces reports whether those are being taken.
+func (g *Gate) NeedsPlaces() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.misses > maxPlaces-sparePlaces
+}
+
+// A Start is the first chunk of a read. A read that awaits the same one as another adds nothing to the fetcher's work.
 type Start struct {
 	Version object.Version
 	Chunk   int
@@ -17,17 +24,17 @@ type Start struct {
 
 // takePlaceLocked reports false if a start needs a place, and none is free at the present pace.
 func (g *Gate) takePlaceLocked(start Start) bool {
-	return start == Start{} || g.takePlaceAmongLocked(start, g.pace.places(g.Shedding()))
+	return start == Start{} || g.takePlaceAmongLocked(start, g.pace.places(g.Shedding() && !g.isShortOfPlaces))
 }
 
-func (g *Gate) takePlaceAmongLocked(start Start, places int) bool {
+func (g *Gate) takePlaceAmongLocked(start Start, starts int) bool {
 	if start == (Start{}) {
 		return true
 	}
 	if g.places == nil {
 		g.places = map[Start]int{}
 	}
-	if g.misses >= maxMisses || len(g.places) >= places && g.places[start] == 0 {
+	if g.misses >= maxPlaces || len(g.places) >= starts && g.places[start] == 0 {
 		return false
 	}
 	g.places[start]++

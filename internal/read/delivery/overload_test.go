@@ -155,8 +155,8 @@ func (f *silentFetcher) Read(ctx context.Context, _ locate.Want, _ time.Duration
 
 func TestOnlySoManyMissesReachTheFetcherAndTheirPlacesComeBack(t *testing.T) {
 	const (
-		places = 2048
-		reads  = 3000
+		places = 4096
+		reads  = 5000
 	)
 	scenario(t, line(2, 1), func(r *rig) {
 		var names []object.Name
@@ -169,7 +169,7 @@ func TestOnlySoManyMissesReachTheFetcherAndTheirPlacesComeBack(t *testing.T) {
 		fetcher := &silentFetcher{Fetcher: reader.Fetcher}
 		reader.Fetcher = fetcher
 		for range 2 {
-			riders, leave := context.WithTimeout(r.t.Context(), 3*time.Second)
+			riders, leave := context.WithTimeout(r.t.Context(), 2900*time.Millisecond)
 			var reading sync.WaitGroup
 			for _, name := range names {
 				reading.Go(func() { _, _ = reader.Open(riders, api.Query{Name: name}) })
@@ -254,6 +254,51 @@ func TestHeldWatchesCostNothingUntilTheirOwnNameChanges(t *testing.T) {
 		watching.Wait()
 		if time.Since(published) > 200*time.Millisecond {
 			t.Errorf("the last watch was answered after %v", time.Since(published))
+		}
+	})
+}
+
+// A choosyFetcher brings nothing of one version.
+type choosyFetcher struct {
+	silentFetcher
+	far object.Version
+}
+
+func (f *choosyFetcher) Read(ctx context.Context, want locate.Want, patience time.Duration) (buffer.Bytes, api.Source, api.Body, error) {
+	if want.Record.Version == f.far {
+		return f.silentFetcher.Read(ctx, want, patience)
+	}
+	return f.Fetcher.Read(ctx, want, patience)
+}
+
+func TestReadsThatHaveWaitedLongGiveTheirPlacesUpToOneThatASiteMateCanAnswer(t *testing.T) {
+	scenario(t, line(2, 2), func(r *rig) {
+		far := r.publish("b/far", kb, "a0")
+		var near []object.Name
+		for i := range 20 {
+			near = append(near, r.publish(object.Name(fmt.Sprint("b/", i)), kb, "b1").Name)
+		}
+		r.fillDisk("b0")
+		reader := r.boxes["b0"].Reader
+		reader.Fetcher = &choosyFetcher{silentFetcher: silentFetcher{Fetcher: reader.Fetcher}, far: far.Version}
+		riders, leave := context.WithCancel(r.t.Context())
+		var reading sync.WaitGroup
+		reading.Go(func() {
+			for sleep.For(riders, time.Millisecond) {
+				reading.Go(func() { _, _ = reader.Open(riders, api.Query{Name: far.Name}) })
+			}
+		})
+		time.Sleep(6 * time.Second)
+		for _, name := range near {
+			if o := r.get("b0", name); o.wait > 100*time.Millisecond {
+				t.Errorf("a read waited %v", o.wait)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		leave()
+		reading.Wait()
+		if reader.Gate.Shed() == 0 {
+			t.Error("the places never ran out")
 		}
 	})
 }
