@@ -41,7 +41,7 @@ func simulatedCPUs() []overlay.Patch {
 		{File: runtime + "proc.go", Old: "\tgp.syncSafePoint = false // Clear", New: "\tgp.simSince = nanotime(); gp.syncSafePoint = false // Clear"},
 		{File: runtime + "proc.go", Old: "\tsetMNoWB(&gp.m.curg.m, nil)\n", New: "\tsimStopped(gp.m.curg); setMNoWB(&gp.m.curg.m, nil)\n"},
 		// To yield is to go to the back of the CPU's queue. Gosched itself can't be made to, since the runtime calls it where it must not sleep.
-		{File: "$INTERNAL/read/admission/intake.go", Old: "runtime.Gosched()", New: "runtime.SimYield()"},
+		{File: "$INTERNAL/read/admission/rounds.go", Old: "runtime.Gosched", New: "runtime.SimYield"},
 		// A timer's function runs on the CPU of whoever set it.
 		{File: "$GOROOT/src/time/sleep.go", Old: `"internal/godebug"`, New: `"internal/godebug"; "runtime"`},
 		{
@@ -88,7 +88,7 @@ func sharedStorage() []overlay.Patch {
 		{File: packs + "packs.go", Old: "type Folder struct {", New: "type Folder struct { simPack pack"},
 		{File: packs + "packs.go", Old: "func (f *Folder) appendLocked(", New: "func (f *Folder) realAppendLocked("},
 		{File: packs + "load.go", Old: "func (f *Folder) loadLocked(", New: "func (f *Folder) realLoadLocked("},
-		{File: packs + "packs.go", Old: "pagecache.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))", New: "simRead(page, part, offset); _ = pagecache.ReadAt"},
+		{File: packs + "packs.go", Old: "f.reader.ReadAt(at.pack.file, part, int64(at.offset)+int64(offset))", New: "simRead(page, part, offset)"},
 		{File: "$GOROOT/src/os/file_posix.go", Old: "if e := f.pfd.Fsync(); e != nil {", New: "if e := error(nil); e != nil {"},
 	}
 }
