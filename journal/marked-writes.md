@@ -8,11 +8,13 @@ And it passes on a write whose client has left, which then [undoes a later one](
 ## What was built
 
 Each write has a random ID, and names the client's earlier writes of that name that ended in doubt. The ledger's gate refuses an ID that has an outcome.
-An entry leaves its own outcome, and a refusal for each write that it names. The rows share the table and the lapse of services' receipts.
+An entry that takes effect, or records a box's refusal, leaves its own outcome, and a refusal for each write that it names. The rows share the table and the lapse of services' receipts.
 
 - **A repeat is found among the refusals.** It runs like any write, the ledger or an early test refuses it, and the frontend then looks for the first outcome. So a first try pays for no look of its own.
 - **An early refusal is recorded too.** Otherwise one try gets 412, the name changes, and the try that the proxy had held takes effect.
 - **The outcome has the reason.** At first it had only a position, and the repeat of a write that had got 412 got 409.
+- **Only a box's last word is a refusal.** At first the ledger's own was too. But the deletion of an origin's file that is kept only by its queries is proposed again after a 412, and was then refused as a repeat.
+- **A repeat waits for a trusted copy.** At first it was answered from the outcome alone, though the first try makes that copy after its commit, and may have died. An independent tester found both.
 - **The commands note a write in a locked file.** Each is a process of its own, and may be killed. A note that is not locked is of a write that was given up.
 
 ## Rivals, weighed and not built

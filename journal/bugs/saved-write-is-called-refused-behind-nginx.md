@@ -10,4 +10,4 @@
 
 **Test.** `TestAWriteThatAProxyRepeatsGetsItsFirstAnswer` and `TestNoTryOfAWriteTakesEffectOnceAnotherHasBeenRefused` in `internal/box`.
 
-**Cost.** Two rows at every box, for ten minutes, for each such write. An early 412 or 507 takes an entry too. Other clients are as they were, unless they send the header.
+**Cost.** Two rows at every box, for ten minutes, for each such write. A 404, 409, 412 or 507 takes one more entry. Other clients are as they were, unless they send the header.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 
+	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/api/caller"
 	"harborline.example/tidewater/internal/frontend/resolve"
 	"harborline.example/tidewater/internal/httpd/reply"
@@ -83,10 +84,17 @@ func (fe *Frontend) answerAgain(w http.ResponseWriter, r *http.Request, mark *ob
 		return object.Refuse(object.KeyReused, "another write of %s has had this %s, so this one had no effect", mark.Name, headerWriteID)
 	case !isKnown && isPut:
 		return object.Refuse(object.NotNow, "an earlier try of this write made version %d of %s, which has been erased since", position, mark.Name)
+	case isPut && fe.isWithheld(r.Context(), position):
+		return api.ErrWithheld(position)
 	case !isKnown && mark.Erased == 0:
 		rec = object.Record{Name: mark.Name, Version: position, Deleted: true}
 	}
 	fe.answerWrite(w, r, mark.Name, rec, false)
 	reply.Linger(w, r, object.Refuse(object.NotNow, "the body of a repeat is not needed"))
 	return nil
+}
+
+// isWithheld reports whether no trusted box has a version, or can get it. The first try sees to that only after its commit, and may not have.
+func (fe *Frontend) isWithheld(ctx context.Context, version object.Version) bool {
+	return fe.cfg.TrustedHolders != nil && fe.cfg.TrustedHolders.Withheld(ctx, []object.Version{version})[version]
 }

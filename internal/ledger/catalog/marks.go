@@ -19,9 +19,11 @@ func (s *step) isSettledMark(c *Command) bool {
 	return s.Format >= Format7 && c.Mark != nil && s.Get(receipts, receiptKey(c.Mark.ID)) != nil
 }
 
-// settleMark follows a request's outcome. After NotNow another try may still succeed.
+// settleMark follows a request's outcome. The refusal of the write itself settles nothing, since its box may yet
+// propose it in another form. The box's last word comes as a RefusalOf.
 func (s *step) settleMark(c *Command, refused object.Reason) {
-	if s.Format < Format7 || c.Mark == nil || refused == object.NotNow || s.isSettledMark(c) {
+	isFinal := refused == 0 || c.isAbort() && refused == c.Veto
+	if s.Format < Format7 || c.Mark == nil || !isFinal || s.isSettledMark(c) {
 		return
 	}
 	own := object.WriteOutcome{Refused: refused}

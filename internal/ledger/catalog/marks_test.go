@@ -32,6 +32,15 @@ func TestAMarkedWriteTakesEffectOnceAndNeverAfterItsClientsNext(t *testing.T) {
 	}
 }
 
+func TestOnlyItsBoxsLastWordRefusesAMarkedWrite(t *testing.T) {
+	s := newSiteOf(t, Format7)
+	mark := &object.WriteMark{ID: object.ReceiptID{1}}
+	s.answers(s.order(Command{Op: OpPublish, Record: object.Record{Name: "app/score"}, Condition: object.Condition{Present: true}, Mark: mark}), object.ConditionFailed)
+	s.answers(s.putMarked(1), 0)
+	s.answers(s.order(RefusalOf(&object.WriteMark{ID: object.ReceiptID{2}}, object.NoRoom)), object.NoRoom)
+	s.answers(s.putMarked(2), object.KeyReused)
+}
+
 func TestAMarkDoesNothingInFormat6(t *testing.T) {
 	s := newSiteOf(t, Format6)
 	s.answers(s.putMarked(1), 0)
