@@ -45,6 +45,10 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Reading
 
+- [pools](pools.md): turns and places, in place of a gate that had to sense an overload
+- [lateness-stays-put](lateness-stays-put.md): a starved box takes neither its site nor the leader with it
+- [standing](standing.md): a box is behind until it has caught up
+- [s3-ranges-in-a-cut](s3-ranges-in-a-cut.md): which ranges an older version may stand in for
 - [front-door](front-door.md): one exchange, our own HTTP/2, and room that follows memory
 - [http3](http3.md): early data at any box, the fence of a client that no kernel speaks for, and memory that quic-go doesn't report
 - [last-hop](last-hop.md): riders' sockets, idle connections without goroutines, and a line served from both ends
@@ -126,6 +130,9 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### For publishers
 
+- [marked-writes](marked-writes.md): a write that a proxy repeats or holds takes effect once
+- [a-repeat-is-its-original](a-repeat-is-its-original.md): an S3 undo, and where bytes came from
+- [what-a-token-leaves](what-a-token-leaves.md): what ends with a revoked token
 - [write-fence](write-fence.md): an abandoned write undoes no later one, and no publisher starves
 - [s3-reads](s3-reads.md): confirmed reads, the ledger's dates, and 8 s in place of a guard
 - [site-paths](site-paths.md): a pure resolver, one number for a site, and clean URLs
@@ -145,6 +152,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### For operators
 
+- [exit-0](exit-0.md): a command succeeds only on the leader's word
 - [acme](acme.md): the boxes renew the riders' certificate
 - [all-the-parts](all-the-parts.md): a large read in a cut, or at a late box
 - [a-moments-full-disk](a-moments-full-disk.md): demand copies outlast it
@@ -177,6 +185,7 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Measuring
 
+- [cost-of-format-7](cost-of-format-7.md): what a round of mends cost reads and publishes
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.
 
