@@ -29,7 +29,7 @@ var bugs = []bug{
 	{
 		name:    "settle-without-sync",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/store/settle.go", old: "m.failure = cmp.Or(m.failure, l.disk.syncFile(m.To))", new: "_ = m"},
+		patch:   patch{file: "$INTERNAL/custody/store/settle.go", old: "err := l.disk.syncFile(m.To)", new: "var err error"},
 	},
 	{
 		name:    "start-without-replay",
@@ -39,7 +39,7 @@ var bugs = []bug{
 	{
 		name:    "two-copies-will-do",
 		checker: "saved",
-		patch:   patch{file: "$INTERNAL/custody/publish/gather.go", old: "!custody.Whole(floorOf(have));", new: "len(have) < 2;"},
+		patch:   patch{file: "$INTERNAL/custody/publish/gather.go", old: "!custody.Whole(floorOf(g.have));", new: "len(g.have) < 2;"},
 	},
 	{
 		name:    "voters-never-sync",
