@@ -59,3 +59,8 @@ the 5 s of slow commits and the 2 s of a rehearsal. The parts were not timed apa
 | **A voter remembers for ten minutes the commits for which it gave the lead up, and is no heir unless the leader's take twice as long.** | Built. It needs no word in the heartbeats, and a bad heir can hand back. |
 
 A commit's time is the median of five, so that one pause moves nothing.
+
+## Repair on a full link
+
+Bulk used to pass background frames for as long as it kept coming, so a publisher under load sent a holder no repair. One is now promoted for each eight times its size.
+That was found by reading, and only a test of the queue shows it. It is a share of one connection: between connections, TCP shares the link already.

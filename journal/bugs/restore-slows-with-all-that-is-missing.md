@@ -11,4 +11,4 @@ The boxes now take 29% of their core in the first minute, and the restore sends 
 
 **Test.** The two in `internal/custody/repair/invain_test.go`.
 
-**Cost.** While thousands of versions are lost, a disk that comes back with them is noticed that much later. An audit of the floor still asks at once.
+**Cost.** While thousands of versions are lost, a disk that comes back with them is noticed that much later. `tidewater fsck` still asks at once.

@@ -47,3 +47,24 @@ func TestAFloodOfReadersRequestsLeavesRoomForTheLedgers(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairKeepsAShareOfAConnectionThatBulkFills(t *testing.T) {
+	var q queue
+	push := func(class peer.Class) {
+		q.push(&outgoing{header: header{typ: typeNotice, class: class}, body: make([]byte, pieceBytes)}, maxQueuedBytes)
+	}
+	for range 100 {
+		push(peer.Background)
+	}
+	const turns = 400
+	var taken [classes]int
+	for range turns {
+		if q.lists[peer.Bulk].head == nil {
+			push(peer.Bulk)
+		}
+		taken[q.take(peer.Bulk, pieceBytes).class]++
+	}
+	if share := taken[peer.Background]; share < turns/10 || share > turns/6 {
+		t.Errorf("it had %d turns of %d", share, turns)
+	}
+}

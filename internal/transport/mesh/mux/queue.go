@@ -13,14 +13,18 @@ const (
 	MaxNoticeBacklogBytes = 16 << 20
 	// FrameOverheadBytes is charged for each frame, so that empty ones are bounded too.
 	FrameOverheadBytes = 128
+	// Background frames get about one byte in backgroundOneIn of a connection that bulk fills.
+	backgroundOneIn = 8
 )
 
 // An outgoing frame waits in a queue until its last piece has been taken.
 type outgoing struct {
 	header
-	body       []byte // what has not been taken yet
-	ref        buffer.Ref
-	queued     bool
+	body   []byte // what has not been taken yet
+	ref    buffer.Ref
+	queued bool
+	// list is where it waits: with its class, unless it has been promoted.
+	list       peer.Class
 	rank       rank
 	prev, next *outgoing
 }
@@ -46,14 +50,16 @@ func rankOf(kind peer.Kind, body []byte) rank {
 // isBegun reports whether a piece of the frame has been taken. The rest must then follow.
 func (f *outgoing) isBegun() bool { return len(f.body) < f.length }
 
-// A queue holds a connection's outgoing frames: strictly by class, and within a class first in,
+// A queue holds a connection's outgoing frames: by class, and within a class first in,
 // first out, within each rank. The lists are intrusive so that a cancelled frame leaves at once.
 type queue struct {
 	lists [classes]struct {
 		head, tail *outgoing
 		bytes      int
 	}
-	pushes int // ever, which also numbers the frames
+	// passedBytes of bulk have been taken since the first background frame came to be first.
+	passedBytes int
+	pushes      int // ever, which also numbers the frames
 	// taken has the references of frames whose pieces have all been taken, and may not yet have been written.
 	taken []buffer.Ref
 }
@@ -62,13 +68,19 @@ func (q *queue) empty() bool { return q.lists == queue{}.lists }
 
 // push adds f, unless its class already has limit bytes waiting.
 func (q *queue) push(f *outgoing, limit int) bool {
-	list := &q.lists[f.class]
-	if list.bytes >= limit {
+	if q.lists[f.class].bytes >= limit {
 		return false
 	}
 	q.pushes++
 	f.serial = uint64(q.pushes)
 	f.length = len(f.body)
+	q.insert(f, f.class)
+	return true
+}
+
+func (q *queue) insert(f *outgoing, class peer.Class) {
+	list := &q.lists[class]
+	f.list = class
 	f.queued = true
 	f.prev = list.tail
 	if f.rank != usual {
@@ -90,7 +102,6 @@ func (q *queue) push(f *outgoing, limit int) bool {
 		f.next.prev = f
 	}
 	list.bytes += f.length + FrameOverheadBytes
-	return true
 }
 
 // withdraw removes f, and reports true, if none of it has been taken.
@@ -103,7 +114,10 @@ func (q *queue) withdraw(f *outgoing) bool {
 }
 
 func (q *queue) remove(f *outgoing) {
-	list := &q.lists[f.class]
+	list := &q.lists[f.list]
+	if f.list == peer.Background && f.prev == nil {
+		q.passedBytes = 0
+	}
 	if f.prev == nil {
 		list.head = f.next
 	} else {
@@ -131,7 +145,24 @@ func (q *queue) take(class peer.Class, most int) piece {
 		q.remove(f)
 		q.taken = append(q.taken, f.ref)
 	}
+	if class == peer.Bulk {
+		q.notePassing(p.size)
+	}
 	return p
+}
+
+// notePassing keeps a share of a full connection for repair, which bulk would otherwise pass for as long as it kept coming.
+// A goodbye is never promoted, since it must be last.
+func (q *queue) notePassing(bytes int) {
+	f := q.lists[peer.Background].head
+	if f == nil || !f.typ.hasBody() {
+		return
+	}
+	q.passedBytes += bytes
+	if q.passedBytes >= backgroundOneIn*len(f.body) {
+		q.remove(f)
+		q.insert(f, peer.Bulk)
+	}
 }
 
 // releaseTaken is called when every piece that has been taken has been written. A frame's last
