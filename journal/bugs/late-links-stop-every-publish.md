@@ -4,7 +4,7 @@
 
 **Showed.** 79 publishes of 80 took effect, and got 503, though no packet was lost and the ledger had a leader.
 
-**Cause.** A third box had a fixed 3 s to say that it had synced the entry. Voters' statuses had 1 s, and a census 5.
+**Cause.** A third box had a fixed 3 s to say that it had synced the entry. Voters' statuses and witnesses' heads had 1 s, a box's build 3, and a census 5.
 
 **Fix.** `peer.Allow` adds four of the round trips that a box's answers have lately taken. A suspect gets no more than before.
 The onset still costs the leader its office, and split votes then failed 2% of the publishes in one run and 40% in another. So a voter gives way to a rival whose seat comes first.
@@ -12,3 +12,4 @@ The onset still costs the leader its office, and split votes then failed 2% of t
 **Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`, and `TestVotersWhoseAnswersTakeThreeSecondsElectALeaderWithNoSplitVote` in `internal/ledger/voting`.
 
 **Cost.** A write whose only third box is slow is refused later, within its 20 s. A lease is still 7 s, so there are round trips that no publish survives.
+A 404 and an operator's question still wait only 1.5 to 2 s for the leader's word, and get 503.

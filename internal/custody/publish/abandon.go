@@ -38,7 +38,7 @@ func (r *receiver) checkIdle(upload object.UploadID, a *arrival) {
 
 // askPublisher ends a stage that its publisher has given up, and prolongs one that it still wants. Silence does neither.
 func (r *receiver) askPublisher(upload object.UploadID, a *arrival) {
-	ctx, cancel := context.WithTimeout(context.Background(), wantedTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), peer.Allow(r.net, roster.Member{Box: a.publisher}, wantedTimeout))
 	defer cancel()
 	reply, err := r.net.Call(ctx, a.publisher, peer.Message{Kind: peer.KindWanted, Body: upload[:]})
 	if err != nil {

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// askTime is allowed for an answer, over a connection that may be cold.
+	// askTime is allowed for an answer, over a connection that may be cold, beside the round trips.
 	askTime = time.Second
 	// reviewEvery spaces the rounds of questions. Entries that are merely on their way have come by then.
 	reviewEvery = time.Second
@@ -133,12 +133,13 @@ func (c *ForkDetector) Ask(ctx context.Context, boxes []roster.Box) []roster.Box
 }
 
 func (c *ForkDetector) exchange(ctx context.Context, boxes []roster.Box, own testimony) (showed []roster.Box) {
-	ctx, cancel := context.WithTimeout(ctx, askTime)
-	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, box := range slices.Compact(slices.Sorted(slices.Values(boxes))) {
 		wg.Go(func() {
+			member, _ := c.replica.Catalog.Roster().Lookup(box)
+			ctx, cancel := context.WithTimeout(ctx, peer.Allow(c.net, member, askTime))
+			defer cancel()
 			t, err := wire.Ask[testimony](ctx, c.net, box, peer.KindLedgerHead, peer.Urgent, own)
 			if err == nil && c.hear(box, t) {
 				mu.Lock()
