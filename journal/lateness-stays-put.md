@@ -64,3 +64,16 @@ A commit's time is the median of five, so that one pause moves nothing.
 
 Bulk used to pass background frames for as long as it kept coming, so a publisher under load sent a holder no repair. One is now promoted for each eight times its size.
 That was found by reading, and only a test of the queue shows it. It is a share of one connection: between connections, TCP shares the link already.
+
+## A site's flood
+
+The fault check offers a starved site eight times its capacity, and asks for half of that capacity as goodput. The build before these changes and one with them ran alternately.
+The second also had the first bounds on read-ahead and on the disk.
+
+| cores | before | after |
+| --- | --- | --- |
+| three | 0.77, 1.05, 0.93 | 1.48, 1.21, 1.58 |
+| six | 0.57, 0.57 | **0.47**, 0.82, 1.24 |
+
+The 0.47 was the first run, and fails the test. It was not traced. In it, as in both of the old build's on six cores, the load's own program fell behind.
+Capacity was 424 to 522 reads a second before, and 377 to 490 after, so a core that is saturated may do a tenth less.

@@ -37,8 +37,9 @@ func TestALinkThatThinsDuringASnapshotCarriesMostPagesOnce(t *testing.T) {
 				packs, _ := os.ReadDir(tables.PacksOf(filepath.Join(n.config(box).Dir, ledger.CatalogFile)))
 				var bytes int64
 				for _, pack := range packs {
-					info, _ := pack.Info()
-					bytes += info.Size()
+					if info, err := pack.Info(); err == nil { // the box may just have removed it
+						bytes += info.Size()
+					}
 				}
 				most = max(most, int(bytes/(128<<10)))
 			}
