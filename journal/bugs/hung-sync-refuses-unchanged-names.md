@@ -12,4 +12,4 @@ A fix needs a trusted box to vouch for the whole request.
 
 **Fix.** An excerpt does that. Such a box now waits a second for one, serves by it, and refuses all else. A name that has changed is still refused, since its excerpt must be synced first. So are listings and redirects.
 
-**Test.** `TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers` in `lab/e2e/disks` passes.
+**Test.** `TestKnownIssueABoxWhoseSyncsHangServesEveryNameAsItNowIs` in `lab/e2e/disks` requires that, and excuses only [the refusal of other names](hung-sync-refuses-changed-names.md).

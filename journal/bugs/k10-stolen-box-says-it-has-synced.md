@@ -16,5 +16,6 @@ Its answers are just those of an honest third disk, so the write must be refused
 one dead box then stopped every write in a network of four, and in some of five.
 
 **Test.** `TestNoOrdinaryBoxIsAnEntrysThirdDiskWhereTrustedBoxesAreToSpare` in `internal/ledger`, and the others in its file.
+The limit is **open**, and `TestKnownIssueTwoStolenBoxesDoNotStandInForAVoterThatIsDown` is expected to fail.
 
 **Cost.** A write gets 503 if most voters take over 3 s to apply it. A network with trusted boxes to spare acknowledges nothing while only two of them run, until the dead ones are revoked.

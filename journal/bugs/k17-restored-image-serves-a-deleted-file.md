@@ -14,5 +14,6 @@
 The clock tells nothing, since a power cut may last as long. Only something outside the image can: a box in reach, whose entries are taken, or a counter in hardware, which boxes don't have.
 
 **Test.** `TestADiskThatIsPutBackWithItsProgressIsKnownToBeOldWithinOneBoot`. For the second fix, `TestFilesThatArePutBackAfterARebootAreInDoubtUntilALeaderConfirmsThem`, and `TestABoxWhoseFilesArePutBackServesNoDeletedNameAfterARebootInACut` on real processes.
+The limit is **open**, and `TestKnownIssueAnImageThatIsPutBackIsKnownToBeOldAfterAReboot` is expected to fail.
 
 **Cost.** A write to memory for each batch. A box that has been moved to a new machine by copying serves nothing until it has once reached a leader.

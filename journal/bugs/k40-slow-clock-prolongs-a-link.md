@@ -22,6 +22,7 @@ What stands is time that is lost after the box last had the date.
 
 **Test.** `TestAMachineThatBootsWithASlowClockEndsLinksByAnOrdinarySiteMatesDate`, `TestAClockThatStoodStillWhileItsMachineWasOffProlongsNoLink` and `TestAMachineLacksAClockOnlyIfItsKernelShowsThat` pass.
 So do `TestAClockThatWasKnownToBeSlowProlongsNoLinkAfterARebootInACut`, where links had lasted 2 minutes too long, and `TestAMachineWithARightClockHonoursAGoodLinkAfterARebootInACut`.
+The limit is **open**, and `TestKnownIssueAHardwareClockThatLostTimeWhileItsMachineWasOffProlongsNoLink` is expected to fail.
 
 **Cost.** For its first minute, a box that has no date polls one more site-mate in each round. A machine with no clock that reboots in a cut serves no link.
 One whose slow clock was set just then gives 503 to links that end within that error and 30 s.

@@ -14,6 +14,6 @@ Last copies go one by one into room that no whole copyset fits.
 The same bytes can't serve both, and a larger reserve only moves the edge by one death, since no third copy may be deleted.
 
 **Test.** `TestADeadBoxCountsAsNoRoom`, `TestThirdCopiesLeaveRoomForLastOnesWhenNotAllOfThemFit` and `TestLastCopiesGoToASmallDiskOneByOneIfTheirCopysetIsLargerThanIt` pass.
-`TestARepairThatFitsMayUseTheLastOfADisk` shows the limit.
+What is left is **open**, and `TestKnownIssueALastCopyFindsRoomForASecondAfterAnEarlierRepair` is expected to fail.
 
 **Cost.** With a third of the disks silent, publishes stop at two thirds full, and after an hour one disk sooner.

@@ -11,6 +11,6 @@
 **[A limit](../refuting-the-limits.md).** One that has not been given the new address sends nothing there, just like a dead one. The command names it and stops, but `--force` goes ahead, as for any silent box.
 A further refusal would stop every restore of a network that has lost a venue.
 
-**Test.** `TestARecoveryKeepsWhatOnlyABoxBehindNATHas` and `TestARecoveryAtANewAddressNamesTheBoxBehindNATThatItCannotHear` in `internal/box`.
+**Test.** `TestARecoveryKeepsWhatOnlyABoxBehindNATHas` in `internal/box`. A new address is **open**, and `TestKnownIssueARecoveryAtANewAddressHearsARunningBoxBehindNAT` is expected to fail.
 
 **Cost.** Up to 8 s for each run.

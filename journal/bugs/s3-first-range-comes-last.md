@@ -8,6 +8,6 @@
 
 **[A limit](../refuting-the-limits.md).** No fix is possible but to refuse every reader's first range of an overwritten name, or every bare range in a cut.
 
-**Test.** `TestABareFirstRangeOfAnOverwrittenNameIsServedWhateverCameBefore` in `internal/frontend/s3`.
+**Test.** It is **open**, and `TestKnownIssueABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` in `internal/frontend/s3` is expected to fail.
 
 **Cost.** None.

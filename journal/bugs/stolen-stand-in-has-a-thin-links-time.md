@@ -23,6 +23,7 @@ Stalling gives a thief no copyset, and no time, that the lie does not. So SECURI
 **Halved, later.** The planner now times a handover from when it saw it in its own catalogue, so the wait is no longer made twice, and it allows 30 s to begin where it allowed 60.
 The first test then passes with its first limit. The argument above stands for the second.
 
-**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` and `TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy`.
+**Test.** `TestAStolenStandInSlowsARepairByOnlyAboutAMinute` and `TestAStolenStandInThatFetchesAndDeletesCostsOnlyItsOwnCopy` pass.
+The minute for each megabyte is **open**, and `TestKnownIssueAStolenStandInIsSoonReplacedHoweverMuchItWasGiven` is expected to fail. The two cases that have no deadline have no test.
 
 **Cost.** None.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/lab/harness"
 )
 
@@ -72,7 +73,7 @@ func voterAndSpare(t *testing.T, n *harness.Network) (voter, spare *harness.Box)
 	return n.Box(status.Voters[0]), n.Where(func(b *harness.Box) bool { return !slices.Contains(status.Voters, b.Name) })[0]
 }
 
-func TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers(t *testing.T) {
+func TestKnownIssueABoxWhoseSyncsHangServesEveryNameAsItNowIs(t *testing.T) {
 	t.Parallel()
 	n := harness.Start(t, 3, 2)
 	publisher, hung := voterAndSpare(t, n)
@@ -88,10 +89,20 @@ func TestABoxWhoseSyncsHangServesTheNamesThatHaveNotChangedAndNoOthers(t *testin
 		return hung.Get("-/list/menus/", "Authorization", "Bearer "+hung.Token).Refuses(http.StatusServiceUnavailable)
 	})
 
-	for _, name := range []string{replaced.Name, deleted.Name, "menus/unknown"} {
-		harness.Must(t, hung.Get(name).Refuses(http.StatusServiceUnavailable))
+	var symptom error
+	for name, status := range map[string]int{replaced.Name: http.StatusOK, deleted.Name: http.StatusNotFound, "menus/unknown": http.StatusNotFound} {
+		answer := hung.Get(name)
+		if answer.Refuses(http.StatusServiceUnavailable) == nil {
+			symptom = fmt.Errorf("%s got 503 at a box that is in touch", name)
+			continue
+		}
+		harness.Must(t, answer.Has(status))
+		if status == http.StatusOK && string(answer.Body) != "bisque" {
+			t.Fatalf("%s is %q", name, answer.Body)
+		}
 	}
 	harness.Must(t, hung.Get(unchanged.Name).Is(unchanged))
+	knownbug.Expect(t, "hung-sync-refuses-changed-names", symptom)
 }
 
 func TestABoxWithASlowDiskServesAClientTheVersionThatItHasJustSeenElsewhere(t *testing.T) {
