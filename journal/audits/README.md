@@ -32,3 +32,4 @@ were designed is in [the journal](../README.md#checking-the-promises).
 - [http3-late-boxes-and-rations](http3-late-boxes-and-rations.md): early data, slow riders at a stop, crowded late boxes, real loans, and the tests that changed since `321bb46c`
 - [the-fleet](the-fleet.md): upgrades that crash late or wait for ever, expiry with wrong clocks, a clean stop at a floating address, and four changed tests
 - [the-last-mends](the-last-mends.md): a download that joined two large versions, two mends that undid each other, and the tests that changed since `c1f9dc90`
+- [changed-tests-format-7](changed-tests-format-7.md): whether the tests, judges and promises that changed with format 7 are as strict

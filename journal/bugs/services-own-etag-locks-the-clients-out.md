@@ -6,8 +6,10 @@
 
 **Cause.** They took any tag that began with a number for a box's.
 
-**Fix.** A box's has exactly sixteen hex digits after its number. A service's tag of just that form would still be mistaken.
+**Fix.** A box's has exactly sixteen hex digits after its number.
 
-**Test.** `TestAServiceThatTakesAFilesPathIsReadWhateverTagsItGives` in `client`.
+**Open.** A service's tag of just that form, such as a length and a 64-bit hash, is still mistaken by both clients. They don't test the network's mark, as boxes do.
+
+**Test.** `TestAServiceThatTakesAFilesPathIsReadWhateverTagsItGives` in `client` passes. `TestKnownIssueAServicesOwnETagIsNotTakenForAVersion` is expected to fail.
 
 **Cost.** None.

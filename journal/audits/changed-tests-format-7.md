@@ -1,0 +1,37 @@
+# The tests that changed with format 7
+
+An independent check read the changes to existing tests, the lab and CI, and to GUARANTEES.md and SECURITY.md, from `1a950c4d` to `COMMIT`. It went by reading, and planted no faults.
+The tests of `internal/read/admission` were written anew with their mechanism, and were compared only by their names.
+No judge may blame less, and no fault test have a looser limit, unless the test was wrong, or its mechanism was replaced on purpose and its successor is as strict.
+
+## Unfair
+
+`lab/scale`'s judge had come to excuse any failed read while the box had lately refused one, so a refusal was its own excuse. SCALE
+
+## Looser, with a reason
+
+| what | before | now | reason |
+| --- | --- | --- | --- |
+| A later S3 range with no `If-Match`, in both judges and in GUARANTEES.md | It was owed the old version in a cut. | It may get 503 while a fault may hide a newer version. It may get 412 after a stale start of that name at that box, for any length of time, until a fresh start. | A stand-in joined two versions. [This is a weaker promise](../s3-ranges-in-a-cut.md), for the sake of a stronger one. Planted records hold first ranges, the HTTP port and calm times as before. |
+| A holder that is short of CPU, in promise 4 | It was out of reach after 1 s, or 2.5 s. | It is awaited while its connection lasts. | Fewer reads get an old version, and some wait longer. No judge was changed for it. |
+| Leaders that are all slow (`voting`) | The lead moved once in ten minutes, and again just afterwards. | It goes round the voters once. What follows is not tested. | A slow leader must hand over however lately the lead moved. |
+| A slow leader's cable (`lab/faults`) | It had to stay at 200 ms, and move within 60 s at 1.1 s. | It must stay at 25 ms, and move within 30 s at 200 ms. | The limit of a slow commit fell from 2 s to 0.2 s. Moving is held more strictly, and staying less. |
+| Reports of silence (`repair`) | A box told one steward. | It may tell another after 10 s. | One restarting steward stopped all repair. |
+| A patient read in an overload (`delivery`, `web`) | It was held, and served afterwards. | It may be refused, within 3 s. | Its line had no bound or deadline. |
+| Floors after a power cut in mid-upgrade (`lab/e2e/upgrade`) | They were checked before the old build started. | They are checked after. | Format 5 read only plain files. Format 6 replays the log of small copies. |
+
+## As strict, or stricter
+
+- Two stalled upgrades end with 19 and 16 boxes, and not 24 and 20, since trusted boxes no longer go ahead. The numbers are still exact.
+- The census's test had required a bug. It now requires that the one rotten copy is found, and no other.
+- The trash's rule, the purge's spelling and a large version's stand-in have new tests for their new rules.
+- Five tests went with the code that ran beside format 5. Its disks and backups are still opened. The refusal of a large version before format 6 is still in the code, and has lost its test on real boxes.
+- `lab/bench` counts the same violations, and now sorts them by kind. On a full machine its player gives up real-time priority, and says so. It still times reads from when they were due, but such a run is not comparable with an earlier one.
+- SECURITY.md only gained promises.
+
+## Tests that asserted a bug
+
+Four passing tests required what is an open bug, and a fifth stopped short of one. Each of those bugs now has an expected failure:
+[a full network's last copies](../bugs/repair-leaves-no-room-for-last-copies.md), [a restore at a new address](../bugs/restore-gives-up-what-boxes-behind-nat-have.md),
+[a first range that comes last](../bugs/s3-first-range-comes-last.md), [a hung sync](../bugs/hung-sync-refuses-changed-names.md) and [a stolen stand-in](../bugs/stolen-stand-in-has-a-thin-links-time.md).
+So do three that had no test: [a false sync](../bugs/k10-stolen-box-says-it-has-synced.md), [an image that is put back](../bugs/k17-restored-image-serves-a-deleted-file.md) and [a clock that lost time](../bugs/k40-slow-clock-prolongs-a-link.md).
