@@ -1,12 +1,12 @@
 # The tests that changed with format 7
 
-An independent check read the changes to existing tests, the lab and CI, and to GUARANTEES.md and SECURITY.md, from `1a950c4d` to `COMMIT`. It went by reading, and planted no faults.
+An independent check read the changes to existing tests, the lab and CI, and to GUARANTEES.md and SECURITY.md, from `1a950c4d` to `5a21e9df`. It went by reading, and planted no faults.
 The tests of `internal/read/admission` were written anew with their mechanism, and were compared only by their names.
 No judge may blame less, and no fault test have a looser limit, unless the test was wrong, or its mechanism was replaced on purpose and its successor is as strict.
 
 ## Unfair
 
-`lab/scale`'s judge had come to excuse any failed read while the box had lately refused one, so a refusal was its own excuse. SCALE
+`lab/scale`'s judge had come to excuse any failed read while the box had lately refused one, so a refusal was its own excuse. That is mended: it excuses one only at a box that is short of CPU.
 
 ## Looser, with a reason
 
@@ -25,8 +25,9 @@ No judge may blame less, and no fault test have a looser limit, unless the test 
 - Two stalled upgrades end with 19 and 16 boxes, and not 24 and 20, since trusted boxes no longer go ahead. The numbers are still exact.
 - The census's test had required a bug. It now requires that the one rotten copy is found, and no other.
 - The trash's rule, the purge's spelling and a large version's stand-in have new tests for their new rules.
-- Five tests went with the code that ran beside format 5. Its disks and backups are still opened. The refusal of a large version before format 6 is still in the code, and has lost its test on real boxes.
+- Some tests went with the code that ran beside format 5. Its disks and backups are still opened. The refusal of a large version before format 6 is still in the code, and has lost its test on real boxes.
 - `lab/bench` counts the same violations, and now sorts them by kind. On a full machine its player gives up real-time priority, and says so. It still times reads from when they were due, but such a run is not comparable with an earlier one.
+- A silent trusted box is refused a `revoke` in more cases. The bound on misses, which is new, was doubled in the product and in its tests.
 - SECURITY.md only gained promises.
 
 ## Tests that asserted a bug
