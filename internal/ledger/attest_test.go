@@ -102,7 +102,7 @@ func TestAVersionThatOnlyAnOddCatalogueHadGoesToLostAndFound(t *testing.T) {
 			if outcome == ledger.Never {
 				n.Fatal("it would delete the file")
 			}
-			return outcome == ledger.Orphaned
+			return outcome == ledger.Orphaned && n.at(loneHolder).HasLeader()
 		})
 		if found := n.offer(loneHolder, orphan); len(found) != 1 {
 			n.Errorf("lost+found has %+v", found)

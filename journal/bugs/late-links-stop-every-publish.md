@@ -8,8 +8,9 @@
 
 **Fix.** `peer.Allow` adds four of the round trips that a box's answers have lately taken. A suspect gets no more than before.
 The onset still costs the leader its office, and split votes then failed 2% of the publishes in one run and 40% in another. So a voter gives way to a rival whose seat comes first.
+That makes a split rare, and not impossible: a test of whole elections, which always failed before, still failed now and then.
 
-**Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`, and `TestVotersWhoseAnswersTakeThreeSecondsElectALeaderWithNoSplitVote` in `internal/ledger/voting`.
+**Test.** `TestAWriteWaitsForAThirdBoxWhoseRoundTripTakesFourSeconds` in `internal/ledger`, and `TestALateVoterGivesWayOnceToARivalWhoseSeatComesFirst` in `internal/ledger/voting`.
 
 **Cost.** A write whose only third box is slow is refused later, within its 20 s. A lease is still 7 s, so there are round trips that no publish survives.
 A 404 and an operator's question still wait only 1.5 to 2 s for the leader's word, and get 503.

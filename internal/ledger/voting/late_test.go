@@ -1,11 +1,13 @@
 package voting
 
 import (
-	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"harborline.example/tidewater/internal/ledger/replica"
 	"harborline.example/tidewater/internal/roster"
@@ -105,21 +107,41 @@ func TestOnePauseHardlySlowsTheElectionClock(t *testing.T) {
 	}
 }
 
-func TestVotersWhoseAnswersTakeThreeSecondsElectALeaderWithNoSplitVote(t *testing.T) {
-	const roundTrip = 3 * time.Second
-	for range 10 {
+// Raft draws its timeouts at random, so this plays the messages to one seat, and holds no election.
+func TestALateVoterGivesWayOnceToARivalWhoseSeatComesFirst(t *testing.T) {
+	const own = 3
+	for rival, givesWay := range map[uint64]bool{own - 1: true, own + 1: false} {
 		synctest.Test(t, func(t *testing.T) {
-			voters := openVoters(t, 5)
-			for _, v := range voters {
-				v.Lateness = func() time.Duration { return roundTrip }
+			const roundTrip = 3 * time.Second
+			v := openVoters(t, 5)[own-1]
+			v.Lateness = func() time.Duration { return roundTrip }
+			n, err := newNode(v.Voter, v.disk)
+			must(err)
+			go n.watchLinks(t.Context())
+			next := n.raft.BasicStatus().Term + 1
+			end := n.disk.end()
+			standsBesideRival := func() bool {
+				must(n.raft.Campaign())
+				n.step(inboundMessage{message: raftpb.Message{Type: raftpb.MsgPreVote, From: rival, To: own, Term: next, LogTerm: end.Term, Index: end.Index}})
+				n.drain()
+				for _, write := range n.unsaved { // its answer follows one
+					for _, answer := range write.Responses {
+						n.send(answer)
+					}
+				}
+				n.unsaved = nil
+				time.Sleep(roundTrip)
+				for _, from := range []uint64{1, own, 5} {
+					n.step(inboundMessage{message: raftpb.Message{Type: raftpb.MsgPreVoteResp, From: from, To: own, Term: next}})
+				}
+				return n.raft.BasicStatus().RaftState == raft.StateCandidate
 			}
-			first := commitAtAny(t, runVoters(t, voters), time.Minute)
-			term := first.node.Load().leadTerm.Load()
-			first.world.SetRTT(func(_, _ roster.Site) time.Duration { return roundTrip })
-			first.world.Isolate(first.Net.Self().Box)
-			time.Sleep(25 * time.Second)
-			if !slices.ContainsFunc(voters, func(v *hangingVoter) bool { return v.LeadsIn(term + 1) }) {
-				t.Error("the first election chose nobody")
+			if stood := standsBesideRival(); stood == givesWay {
+				t.Fatalf("beside seat %d, it stood: %v", rival, stood)
+			}
+			time.Sleep(2 * roundTrip)
+			if givesWay && !standsBesideRival() {
+				t.Error("it gave way again, to a rival that had got nowhere")
 			}
 		})
 	}
