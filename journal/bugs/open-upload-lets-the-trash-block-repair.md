@@ -8,6 +8,8 @@
 
 **Fix.** It makes way for a version that a census shows to be below its floor, whatever else is there. Moves and kept copies still wait.
 
+**Still open.** The tester's script passed once with this, and then failed, with 4 to 6 of 30 versions on two copies. The cause of that is not known. It did not help to keep a part that has no room from counting against its copyset.
+
 **Test.** `TestTheTrashMakesWayBesideAnOpenUploadForAVersionThatIsShortOfCopies`.
 
 **Cost.** That box's oldest trash may go for want of room that an upload later gives back. Each such copy costs a census.

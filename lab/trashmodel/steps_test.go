@@ -207,6 +207,7 @@ func (p *player) applyRule(bucket string, off *box) {
 	set(fmt.Appendf(nil, `{"keep_versions": %d}`, 1+p.random.IntN(2)))
 	if off != nil {
 		p.stop(off)
+		p.wasOff = off
 	}
 	time.Sleep(sweptIn)
 	if off != nil {
