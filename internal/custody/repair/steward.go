@@ -16,7 +16,7 @@ import (
 
 const (
 	// standingJudges is how many stewards look into a box from its first report on. One that began only when the other had
-	// failed would miss the deadline of a repair. One more joins them for each grace in which reports change nothing.
+	// failed would miss the deadline of a repair. One more joins them for each shortest grace in which reports change nothing.
 	standingJudges = 2
 	// deputyWait is how much longer than a box's first steward the others let it be silent, so that one entry usually does.
 	deputyWait = 4 * time.Second
@@ -64,7 +64,7 @@ func (r rank) isStanding() bool { return r < standingJudges }
 
 // judges reports whether a steward of this rank is now to say whether a box is silent.
 func (r rank) judges(co *coHolder) bool {
-	return r.isStanding() || co.isReported() && time.Since(co.firstReported) >= time.Duration(r-standingJudges+1)*custody.UsualGrace
+	return r.isStanding() || co.isReported() && time.Since(co.firstReported) >= time.Duration(r-standingJudges+1)*custody.ShortestGrace
 }
 
 // wait is how much longer than the grace a steward of this rank lets a box be silent.
