@@ -17,6 +17,7 @@ A fixed number of places can't be the whole answer. A healthy box with far misse
   At first a read that joined another's start was free. Behind a late link 13,000 did, and the box still reached 1,143 MB.
   And only 2,048 different starts could be awaited, until an independent check found 952 of 3,000 patient reads refused at the start of a cut.
   It also found that reads which waited for a thin uplink kept their places from those that a site-mate could answer. So when places run out, whoever has waited 3 s gives way.
+  With all 4,096 in use behind a late link, a box of 78 MB reached 606, so an overload has only half.
 - **Turns** bound what is begun. A round is the time that a byte takes through a pipe and the runtime's poller, which is behind every socket that is ready. Each round begins only so much of each kind.
   What is in hand always runs, so new misses get just the CPU that is left, and no threshold decides when that starts.
 

@@ -196,5 +196,5 @@ func (g *Gate) isShutLocked(ctx context.Context, k kind) bool {
 
 func (g *Gate) overloadLocked() {
 	g.shedsUntil.Store(time.Now().Add(calmSpell).UnixNano())
-	g.isShortOfPlaces = g.misses >= maxPlaces*3/4
+	g.isShortOfPlaces = g.misses >= g.placesLocked()*3/4
 }

@@ -6,6 +6,14 @@ import "harborline.example/tidewater/internal/object"
 // It is as many as may be held, since in a cut each of those must first find that its holders are silent.
 const maxPlaces = 4096
 
+// placesLocked is half of them in an overload. The others are for a burst, and would now only be more to give up.
+func (g *Gate) placesLocked() int {
+	if g.Shedding() {
+		return maxPlaces / 2
+	}
+	return maxPlaces
+}
+
 // sparePlaces are kept free for newcomers, if any read has waited long enough to give its own up.
 const sparePlaces = 64
 
@@ -13,7 +21,7 @@ const sparePlaces = 64
 func (g *Gate) NeedsPlaces() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.misses > maxPlaces-sparePlaces
+	return g.misses > g.placesLocked()-sparePlaces
 }
 
 // A Start is the first chunk of a read. A read that awaits the same one as another adds nothing to the fetcher's work.
@@ -34,7 +42,7 @@ func (g *Gate) takePlaceAmongLocked(start Start, starts int) bool {
 	if g.places == nil {
 		g.places = map[Start]int{}
 	}
-	if g.misses >= maxPlaces || len(g.places) >= starts && g.places[start] == 0 {
+	if g.misses >= g.placesLocked() || len(g.places) >= starts && g.places[start] == 0 {
 		return false
 	}
 	g.places[start]++

@@ -14,7 +14,7 @@ const (
 	// that out sooner, one is also awaited after each sampleTurns, if there has been none for a quickRound.
 	sampleTurns = 16
 	// joiningRoom is kept for the misses that are in the hits' lines.
-	joiningRoom = maxPlaces / 8
+	joiningRoom = maxPlaces / 16
 	// placePause is between rounds, while those who wait lack only places.
 	placePause = 2 * time.Millisecond
 )
@@ -23,7 +23,7 @@ const (
 // since the hits would then wait behind it.
 func (g *Gate) kindLocked(read Read) kind {
 	bySize := [...]kind{smallHit, hit, longHit}
-	if read.Miss != (Start{}) && (g.places[read.Miss] == 0 || g.misses >= maxPlaces-joiningRoom) {
+	if read.Miss != (Start{}) && (g.places[read.Miss] == 0 || g.misses >= g.placesLocked()-joiningRoom) {
 		bySize = [...]kind{smallMiss, miss, longMiss}
 	}
 	switch {
