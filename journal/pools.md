@@ -47,7 +47,7 @@ The fault check's floods and the strangers' attacks refuted six of those choices
 | All costly reads yield for seven rounds in eight. | At 24 times capacity, goodput was 0.37 of capacity, where 0.5 is asked. | Hits never yield, and refusals earn turns. |
 | The kernel drops newcomers in any overload. | At 8 times capacity, dials that had been dropped used up the test's files. | Only once they are lost in line. |
 | In an overload, a newcomer who has waited 2 s is refused and closed. | A crowd of 5,000 that asks again at once dialled for ever, and the test ran out of files again. | It is begun, and refused on a connection that stays open, unless the line keeps its length. |
-| 32 requests in a round, whenever rounds take 25 ms. | Beside 12,200 strangers, connected riders waited 1 s. | Requests have a scale of their own, which aims at 60 ms. That took a crowd's goodput to 0.47, until turns were earned by the number of refusals, and not by the round. |
+| 32 requests in a round, whenever rounds take 25 ms. | Beside 12,200 strangers, connected riders waited 1 s. | Requests have a scale of their own, which aims at 60 ms. That took a crowd's goodput to 0.47, until turns were earned by the number of refusals, and not by the round. With one set of turns for 48 refusals, a site at 8 times capacity gave 0.52, so it is one for 32. |
 | No patient line. | Beside strangers who ask to wait, a new rider's p99 was 700 to 1,400 ms, and not 200. | It stays, with the other line's deadline, and takes nobody in an overload. |
 | Rounds show every overload. | 8,000 strangers who never read fill the port's memory while cores are idle. New riders waited 2 s. Making long reads yield to newcomers gave 1.8 s. | A port that is evicting refuses long reads that have lain: 0.4 s, as before. |
 

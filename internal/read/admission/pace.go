@@ -42,7 +42,7 @@ const (
 	// refusalsPerTurn refusals earn all reads their least turns, up to mostOwed times in a round. So a flood
 	// that is mostly refused leaves them a share.
 	mostYields      = 8
-	refusalsPerTurn = 48
+	refusalsPerTurn = 32
 	mostOwed        = 8
 )
 

@@ -20,11 +20,29 @@ import (
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
-// starve makes a box short of CPU until the returned function is called: its rounds take a second, and hits flood it.
-func (r *rig) starve(at roster.Box) (feed func()) {
-	gate := r.boxes[at].Reader.Gate
-	starving, stop := context.WithCancel(r.t.Context())
-	gate.AwaitRound = func() { sleep.For(starving, time.Second) }
+// A thief can take a box's CPU.
+type thief struct {
+	*rig
+	gate     *admission.Gate
+	isTaking atomic.Bool
+}
+
+// thiefAt must come before any read.
+func (r *rig) thiefAt(box roster.Box) *thief {
+	t := &thief{rig: r, gate: r.boxes[box].Reader.Gate}
+	t.gate.AwaitRound = func() {
+		if t.isTaking.Load() {
+			time.Sleep(time.Second)
+		}
+	}
+	return t
+}
+
+// starve makes the box short of CPU until feed is called: its rounds take a second, and hits flood it.
+func (t *thief) starve() (feed func()) {
+	gate := t.gate
+	starving, stop := context.WithCancel(t.t.Context())
+	t.isTaking.Store(true)
 	var flood sync.WaitGroup
 	flood.Go(func() {
 		for sleep.For(starving, 5*time.Millisecond) {
@@ -36,8 +54,9 @@ func (r *rig) starve(at roster.Box) (feed func()) {
 	}
 	return func() {
 		stop()
+		t.isTaking.Store(false)
 		flood.Wait()
-		time.Sleep(2 * time.Second)
+		time.Sleep(3 * time.Second)
 	}
 }
 
@@ -50,7 +69,7 @@ func TestAPatientReadThatIsShedIsRefusedAndNotHeld(t *testing.T) {
 			names = append(names, r.publish(object.Name(fmt.Sprint("b/", i)), kb, "a0").Name)
 		}
 		time.Sleep(time.Hour) // until they are no longer news
-		feed := r.starve("c0")
+		feed := r.thiefAt("c0").starve()
 		var reading sync.WaitGroup
 		var shed atomic.Int64
 		for _, name := range names {
@@ -76,6 +95,7 @@ func TestAPatientReadThatIsShedIsRefusedAndNotHeld(t *testing.T) {
 func TestAnOverloadedBoxHoldsOnlyItsNewestFewReads(t *testing.T) {
 	const reads = 1000
 	scenario(t, line(3, 2), func(r *rig) {
+		thief := r.thiefAt("c0")
 		rec := r.publish("b/page", kb, "a0", "b0")
 		time.Sleep(time.Hour)
 		r.world.IsolateSites("c")
@@ -92,7 +112,7 @@ func TestAnOverloadedBoxHoldsOnlyItsNewestFewReads(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(15 * time.Second)
-		feed := r.starve("c0")
+		feed := thief.starve()
 		time.Sleep(time.Second)
 		feed()
 		r.world.Heal()
