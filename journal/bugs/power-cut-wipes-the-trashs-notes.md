@@ -10,4 +10,4 @@
 
 **Test.** `TestAFileHasItsNoteThoughThePowerIsCutAsSoonAsItIsInTheTrash`.
 
-**Cost.** The same syncs, and one of the folder for each batch. A file whose erasure its box missed still moves first.
+**Cost.** The same syncs, but before the move. A file whose erasure its box missed still moves first.

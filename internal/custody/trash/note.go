@@ -177,8 +177,7 @@ func (b *Bin) Expect(notes map[File]Note) {
 			b.expected[f] = true
 		}
 	}
-	b.syncAll(slices.Collect(maps.Keys(b.expected)))
-	_ = b.disk.SyncDir(Dir) // the bytes are worth keeping without them
+	b.syncAll(slices.Collect(maps.Keys(b.expected))) // a new file's sync commits its name too
 }
 
 func (b *Bin) retryNotes() {
