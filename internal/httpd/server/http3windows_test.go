@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,13 +75,24 @@ func TestAnHTTP3UploadMovesThoughAllItsConnectionsOthersWaitUnread(t *testing.T)
 		<-ctx.Done()
 	}
 	conn := p.serve().dial(newRider())
-	upload := func(path string, bytes int) {
-		go conn.Send(t.Context(), slices.Concat(h3test.Header("PUT", offeredHost, path), h3test.Frame(0, make([]byte, bytes))), true)
+	begin := func(path string) *quic.Stream {
+		stream, err := conn.Send(t.Context(), h3test.Header("PUT", offeredHost, path, "content-length", "10000000"), false)
+		must(t, err)
+		return stream
 	}
+	var others []*quic.Stream
 	for range waiting {
-		upload("/waiting", 100_000)
+		others = append(others, begin("/waiting"))
 	}
 	until(t, "the others wait", func() bool { return arrived.Load() == waiting })
-	upload("/admitted", 10_000_000)
+	for _, other := range others { // only now, so that none of a body is read with its header
+		go other.Write(h3test.Frame(0, make([]byte, 100_000)))
+	}
+	time.Sleep(500 * time.Millisecond) // for their windows to fill
+	admitted := begin("/admitted")
+	go func() {
+		admitted.Write(h3test.Frame(0, make([]byte, 10_000_000)))
+		admitted.Close()
+	}()
 	until(t, "the upload is whole", isWhole.Load)
 }

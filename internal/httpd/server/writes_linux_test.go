@@ -385,6 +385,7 @@ func TestAStreamWhoseResetHasYetToLeaveItsClientUndoesNoLaterWrite(t *testing.T)
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			b, client := newOneNameInHTTP2(t)
+			client.conn.SetDeadline(time.Now().Add(time.Minute))
 			client.open(wholeRequest, "\x02\x03PUT\x87\x04\x07/1?slow")
 			<-b.slowed
 			b.commitElsewhere(2)
