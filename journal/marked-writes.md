@@ -28,5 +28,5 @@ An entry that takes effect, or records a box's refusal, leaves its own outcome, 
 
 ## What is left
 
-A write that a proxy holds can still undo *another* client's later write, unless it has `If-Match`. S3 tools and curl send no mark.
+A write that a proxy holds can still undo *another* client's later write, unless it has `If-Match`. It can also replace a file of its own user's later deploy, or land after an `rm --prefix` that did not list its name: only a write of that one name gives it up. S3 tools and curl send no mark.
 The AWS SDKs send one `amz-sdk-invocation-id` with all tries of an operation, which could serve as the ID. That was not tried.
