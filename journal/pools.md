@@ -51,6 +51,25 @@ The fault check's floods and the strangers' attacks refuted six of those choices
 | No patient line. | Beside strangers who ask to wait, a new rider's p99 was 700 to 1,400 ms, and not 200. | It stays, with the other line's deadline, and takes nobody in an overload. |
 | Rounds show every overload. | 8,000 strangers who never read fill the port's memory while cores are idle. New riders waited 2 s. Making long reads yield to newcomers gave 1.8 s. | A port that is evicting refuses long reads that have lain: 0.4 s, as before. |
 
+## As built
+
+One run each, of 8 s. The program that stops the boxes could not hold them to a fifth. A calm box had 65 MB.
+
+| CPU left | clients | served in 3 s | goodput | refused, and over 3 s | no answer | largest box, MB | well again in |
+| --: | --- | --: | --: | --: | --: | --: | --: |
+| 51% | plain | 86% | 1.68 | 14, 0% | 0 | 85 | 0 s |
+| 49% | retrying | 89% | 1.80 | 12, 0% | 0 | 82 | 0 s |
+| 38% | plain | 59% | 1.55 | 39, 2% | 0 | 91 | 1 s |
+| 34% | retrying | 47% | 1.37 | 29, 10% | 11% | 93 | 3 s |
+| 28% | plain | 31% | 1.12 | 26, 7% | 10% | 101 | 2 s |
+| 26% | retrying | 4% | **0.16** | 7, 6% | 69% | 122 | 3 s |
+
+So with about a quarter of its CPU, and clients that retry, a site still tips, though it stays small and comes back. Earlier builds gave 0.53 and 0.74 there.
+Below a half, not every refusal comes within 3 s.
+
+A healthy site was timed twice with each build, on a crowded machine. A mixed read took 285 and 250 µs, where it had taken 253 and 238, and its p99 was 26 and 19 ms, where it had been 9 and 11.
+That is not traced. A hit took 27 and 34 µs, against 32. Of a cold burst of 3,000 none was refused, where the old gate once refused 514.
+
 ## A refusal can't be much cheaper than a hit
 
 In profiles of a starved site, a small hit took about 30 µs and a refusal 20 to 25. Most of either is the kernel's: a read, a write, and arming the poller. Refusing hits would gain next to nothing, so none is refused.
