@@ -1,12 +1,17 @@
 # The tests that changed with format 7
 
-An independent check read the changes to existing tests, the lab and CI, and to GUARANTEES.md and SECURITY.md, from `1a950c4d` to `5a21e9df`. It went by reading, and planted no faults.
+An independent check read the changes to existing tests, the lab and CI, and to GUARANTEES.md and SECURITY.md, from `1a950c4d` to `b5741a1c`. It went by reading, and planted no faults.
 The tests of `internal/read/admission` were written anew with their mechanism, and were compared only by their names.
 No judge may blame less, and no fault test have a looser limit, unless the test was wrong, or its mechanism was replaced on purpose and its successor is as strict.
 
 ## Unfair
 
 `lab/scale`'s judge had come to excuse any failed read while the box had lately refused one, so a refusal was its own excuse. That is mended: it excuses one only at a box that is short of CPU.
+
+Two tests that are new with this format were loosened afterwards, and stay so:
+
+- `lab/trashmodel` excuses [a known bug](../bugs/returning-box-judges-parts-apart.md) by judging none of a returning box's deletions in a step in which it lost a new part. That is wider than the symptom.
+- A test that five late voters elect a leader at the first try depended on chance. Its successor plays messages to one seat, and holds no election.
 
 ## Looser, with a reason
 
