@@ -9,37 +9,75 @@ else found on trying to break the fix. A *case* is the script with which a revie
 
 | bug | what went wrong | test |
 | --- | --- | --- |
+| [a-wrong-date-leaves-s3-sync-skipping-edits](a-wrong-date-leaves-s3-sync-skipping-edits.md) | one wrong date is handed down to a name's later versions | `TestKnownIssueAVersionIsNotDatedAheadOnceTheVotersClocksAreRightAgain` |
 | [bare-least-version-is-refused-for-good](bare-least-version-is-refused-for-good.md) | a client that sends only a number is refused where a path now leads to an older file | `TestAClientThatSendsOnlyAGivenUpFallbacksNumberIsServedOnceThatIsPublishedAgain` |
+| [box-that-moves-with-no-gateway-keeps-its-dead-address](box-that-moves-with-no-gateway-keeps-its-dead-address.md) | a box that gets a new lease in a cut goes on giving its old address | `TestKnownIssueABoxFollowsANewLeaseThatHasNoGateway` |
 | [call-is-refused-while-its-service-compiles](call-is-refused-while-its-service-compiles.md) | a first call gets 503 after 9 s | `TestACallIsAnsweredHoweverLongItsServiceTakesToCompile` |
 | [cookie-burst-locks-out](cookie-burst-locks-out.md) | a burst of answers can leave a client more cookies than a request may carry | `TestAJarWithNoLimitStaysWithinAProxysEightKilobytesAfterAnyBurst` |
 | [cookie-hides-old-version](cookie-hides-old-version.md) | in a cut, a client whose cookie is full is refused an old version that others get | `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`, `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw`, `TestKnownIssueAJarWithNoBrowsersNameIsNotRefusedAfterALargeFirstBurst` |
+| [cookies-refuse-a-read-by-number-in-a-cut](cookies-refuse-a-read-by-number-in-a-cut.md) | after a burst, cookies refuse `?version=N` in a cut | `TestKnownIssueABurstsCookiesDoNotRefuseAReadByNumberInACut` |
+| [dead-boxes-in-most-sites-pass-for-a-cut](dead-boxes-in-most-sites-pass-for-a-cut.md) | a last copy waited over a minute for its repair, though every site was in reach | `TestALastCopyMeetsTheDeadlineThoughMostSitesAreWhollyDead` |
+| [deploy-over-a-thin-uplink-times-itself-out](deploy-over-a-thin-uplink-times-itself-out.md) | a deploy breaks off uploads that are moving | `TestKnownIssueADeployBreaksOffNoUploadThatIsMoving` |
+| [deploy-runs-out-of-open-files](deploy-runs-out-of-open-files.md) | a deploy of many files fails under a low limit of open files | `TestKnownIssueADeployKeepsWithinItsLimitOfOpenFiles` |
+| [expected-file-is-dropped-before-its-next-has-come](expected-file-is-dropped-before-its-next-has-come.md) | a venue keeps neither version of an expected file whole | `TestKnownIssueAVenueKeepsAVersionUntilAllItsBoxesHaveTheirShareOfTheNext` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
-| [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking releases | `TestVersionsAreErasedHoweverLongMostVotersDisksStayFull` |
+| [float-keeps-the-routers-address-after-its-reboot](float-keeps-the-routers-address-after-its-reboot.md) | a box keeps an address whose owner was off for a moment | `TestKnownIssueAnotherMachineHasItsAddressBackAfterItsReboot` |
+| [full-places-refuse-an-old-version-that-is-on-the-box](full-places-refuse-an-old-version-that-is-on-the-box.md) | a crowd at the start of a cut costs others their old versions | `TestKnownIssueACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed` |
+| [get-to-a-pipe-holds-the-whole-file-in-memory](get-to-a-pipe-holds-the-whole-file-in-memory.md) | `get` to standard output needs memory for the whole version | `TestKnownIssueAGetToStandardOutputNeverHasAllOfALargeVersionInMemory` |
+| [given-up-put-undoes-the-same-clients-deploy](given-up-put-undoes-the-same-clients-deploy.md) | a held put lands after the same user's deploy | none |
 | [go-get-is-starved-by-its-own-puts](go-get-is-starved-by-its-own-puts.md) | a slow `Get` fails while its `Client` keeps publishing that name | `TestAGetEndsThoughItsClientKeepsPublishingThatName` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
+| [http3-rider-hangs-when-its-path-narrows](http3-rider-hangs-when-its-path-narrows.md) | HTTP/3 goes on sending datagrams that its path no longer takes | `TestKnownIssueAnHTTP3RiderIsServedAfterItsPathNarrows` |
+| [hung-sync-refuses-changed-names](hung-sync-refuses-changed-names.md) | a box whose syncs hang refuses what has changed, though it is in touch | `TestKnownIssueABoxWhoseSyncsHangServesEveryNameAsItNowIs` |
+| [k10-stolen-box-says-it-has-synced](k10-stolen-box-says-it-has-synced.md) | an ordinary box was believed when it said that it had synced an entry | `TestKnownIssueTwoStolenBoxesDoNotStandInForAVoterThatIsDown` |
+| [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file | `TestKnownIssueAnImageThatIsPutBackIsKnownToBeOldAfterAReboot` |
+| [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box that boots in a cut with a slow clock honours expired links | `TestKnownIssueAHardwareClockThatLostTimeWhileItsMachineWasOffProlongsNoLink` |
 | [lagging-box-is-stood-in-for-wholly](lagging-box-is-stood-in-for-wholly.md) | a box that hears nothing of the ledger has all its copies made again | `TestOnlyTheCopiesThatABoxCannotAccountForAreMadeAgainWhenItFallsBehind` |
+| [last-box-drops-a-stadiums-floating-addresses](last-box-drops-a-stadiums-floating-addresses.md) | one core can't hold 300 floating addresses | none |
+| [late-box-refuses-half-of-200-changed-names](late-box-refuses-half-of-200-changed-names.md) | a box that catches up on a thin link refuses many changed names | `TestKnownIssueALateBoxServesTwoHundredChangedNamesAtOnceOverAFullLink` |
 | [late-links-are-kept-full](late-links-are-kept-full.md) | once every link is seconds late, the boxes' own traffic grows, and publishing can stop for minutes | none: the polls are mended, and the probes need real links |
 | [late-one-way-cut-holds-a-read](late-one-way-cut-holds-a-read.md) | a read that meets a one-way cut in its last seconds takes over 10 s | `TestAReadThatMeetsAOneWayCutInItsLastSecondsEndsWithinTen` |
+| [late-site-mates-hide-their-copies-in-a-cut](late-site-mates-hide-their-copies-in-a-cut.md) | a late box can't find what its site-mate fetched by an excerpt | `TestKnownIssueALateBoxFindsInACutWhatItsSiteMateFetchedByAnExcerpt` |
 | [ledger-is-outside-the-disk-limit](ledger-is-outside-the-disk-limit.md) | a box's data directory can be larger than `--disk-mb` | `TestAllOfABoxsDataDirectoryStaysWithinItsLimit` |
 | [lone-heal-is-noticed-late](lone-heal-is-noticed-late.md) | among many silent sites, a heal that nothing waits for may take over 10 s to be noticed | `TestKnownIssueEverySilentSiteIsProbedWithinTenSeconds` |
 | [long-burst-is-refused-in-part](long-burst-is-refused-in-part.md) | a burst that needs over 30 s of a thin uplink is refused in part | `TestKnownIssueABurstThatNeedsOverThirtySecondsOfTheUplinkIsAllServed` |
 | [news-is-slow-on-a-leaderless-side](news-is-slow-on-a-leaderless-side.md) | news can take over 10 s to cross a side of a cut that has no leader | `TestKnownIssueNewsCrossesEverySideOfACutInTenSeconds` |
+| [old-version-crowds-out-an-expected-file](old-version-crowds-out-an-expected-file.md) | one file's two versions take an unchanged file's room | `TestKnownIssueAnUnchangedFileIsKeptWhileAnothersNextVersionComes` |
+| [one-broken-link-hangs-a-boxs-publishes](one-broken-link-hangs-a-boxs-publishes.md) | a box that reaches every voter but the leader can't publish | `TestKnownIssueAVoterThatReachesAllButTheLeaderCanPublish` |
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
+| [open-upload-lets-the-trash-block-repair](open-upload-lets-the-trash-block-repair.md) | erased files outranked a saved version's third copy | none |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
+| [origin-file-dated-ahead-is-fetched-whole-each-second](origin-file-dated-ahead-is-fetched-whole-each-second.md) | an origin's file with a date in the future is never confirmed | `TestKnownIssueAFileThatIsDatedAheadIsNotFetchedWholeEachSecond` |
+| [other-sites-host-names-lock-riders-out-of-a-cut-off-box](other-sites-host-names-lock-riders-out-of-a-cut-off-box.md) | freeing over 1,024 host names refuses riders at others | `TestKnownIssueFreeingOtherHostNamesRefusesNoRiderInACut` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
+| [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | none |
+| [redirect-to-the-same-path-locks-the-clients-out](redirect-to-the-same-path-locks-the-clients-out.md) | a redirect to the same path at another site passes for a step back | `TestKnownIssueARedirectToTheSamePathAtAnotherSiteIsFollowed` |
+| [redirects-that-differ-by-query-lock-the-clients-out](redirects-that-differ-by-query-lock-the-clients-out.md) | two targets that differ only by their query pass for one name | `TestKnownIssueRedirectsWhoseTargetsDifferOnlyByQueryAreOfTwoNames` |
+| [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestKnownIssueALastCopyFindsRoomForASecondAfterAnEarlierRepair` |
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
+| [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestKnownIssueARecoveryAtANewAddressHearsARunningBoxBehindNAT` |
+| [resume-at-an-origins-host-name-asks-the-origin](resume-at-an-origins-host-name-asks-the-origin.md) | the Go client can't resume at the host name of a bucket with an origin | `TestKnownIssueADownloadResumesAtTheHostNameOfABucketWithAnOrigin` |
+| [returning-box-judges-parts-apart](returning-box-judges-parts-apart.md) | a box that was off may delete older trash for a version that doesn't fit | none |
+| [riders-behind-a-firewall-hang-when-an-address-moves](riders-behind-a-firewall-hang-when-an-address-moves.md) | a stateful router drops the prompt that resets riders | none |
+| [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestKnownIssueABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
-| [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload | `TestAShortLineIsNoOverloadOnceAnothersBurstHasEnded` |
 | [scan-pushes-out-fetched-objects](scan-pushes-out-fetched-objects.md) | any reader can have a bucket's fetched objects released, by reading more than its quota | `TestAScanOfAnOriginPushesOutNothingThatOthersRead` |
 | [second-stolen-head-costs-another-order](second-stolen-head-costs-another-order.md) | each stolen box with a head of a dismissed branch can raise the alarm again | `TestASecondThiefsEarlierHeadOfADismissedBranchCostsNoSecondOrder` |
 | [service-refuses-a-deleted-file](service-refuses-a-deleted-file.md) | a cut-off box refused a service's look at a deleted file, for a client that was ahead on any other name | `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` |
+| [services-own-etag-locks-the-clients-out](services-own-etag-locks-the-clients-out.md) | a service's `ETag` was taken for a position | `TestKnownIssueAServicesOwnETagIsNotTakenForAVersion` |
 | [settled-jar-passes-2000-bytes](settled-jar-passes-2000-bytes.md) | a client that sends one request at a time may have over 2,000 bytes of cookies | `TestKnownIssueAJarThatSendsOneRequestAtATimeStaysWithin2000Bytes` |
+| [short-link-ends-a-long-links-cookie](short-link-ends-a-long-links-cookie.md) | a short link replaces a long one's cookie | `TestKnownIssueAShortLinkLeavesALongLinksCookieAlone` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
+| [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that was promised | `TestKnownIssueAStolenStandInIsSoonReplacedHoweverMuchItWasGiven` |
+| [trash-without-proof-is-kept-once](trash-without-proof-is-kept-once.md) | a file that a rule erased may be in only one trash | `TestWhatARuleErasedIsCopiedAgainThoughTheLedgerHasForgottenWhoErasedWhat` |
 | [uncommitted-upload-is-held](uncommitted-upload-is-held.md) | a trusted box that missed the end of a failed upload holds its bytes for 30 days | `TestAFailedUploadWhoseEndNoTrustedHolderSawIsNotHeld` |
+| [undo-counts-twice-toward-a-quota](undo-counts-twice-toward-a-quota.md) | a version that an undo brought back takes room twice | `TestARepeatTakesNoMoreOfAQuotaThanItsOriginal` |
+| [venues-behind-nat-lose-each-other-with-the-trusted-boxes](venues-behind-nat-lose-each-other-with-the-trusted-boxes.md) | venues behind NAT can't reach each other once every box that can be dialled is dead | `TestKnownIssueBoxesBehindNATStillReachEachOtherOnceAllThatCanBeDialledAreDead` |
+| [voters-clocks-set-back-revive-an-expired-token](voters-clocks-set-back-revive-an-expired-token.md) | what has expired is good again once most voters' clocks go back | `TestKnownIssueWhatHasExpiredStaysSoThoughMostVotersClocksGoBack` |
 
 ## Limits
 
@@ -50,15 +88,136 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [deploy-publishes-what-an-unknown-guard-covers](deploy-publishes-what-an-unknown-guard-covers.md) | `deploy` passed any guard whose form it didn't know |
 | [end-of-upgrade-lets-an-s3-range-join-two-versions](end-of-upgrade-lets-an-s3-range-join-two-versions.md) | a download that spanned an expiry and the end of an upgrade joined two versions |
 | [k06-unawaited-last-write-is-dropped](k06-unawaited-last-write-is-dropped.md) | an unanswered write on an old connection is dropped |
-| [k17-restored-image-serves-a-deleted-file](k17-restored-image-serves-a-deleted-file.md) | a box that was put back with its credentials served a deleted file |
-| [k40-slow-clock-prolongs-a-link](k40-slow-clock-prolongs-a-link.md) | a box whose clock lost time while it was off honours expired links in a cut |
-| [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief holds up a repair for as long as a thin link would |
 | [odd-cookie-jar-goes-backwards](odd-cookie-jar-goes-backwards.md) | a jar that keeps fewer cookies than it should can go backwards after a burst |
-| [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one |
-| [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size |
-| [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent |
 | [s3-copy-postdates-anothers-upload](s3-copy-postdates-anothers-upload.md) | `aws s3 sync` skips an edit that was made during an upload |
-| [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions |
+
+## Ended with format 7
+
+| bug | what went wrong |
+| --- | --- |
+| [abandoned-http2-write-undoes-a-later-one](abandoned-http2-write-undoes-a-later-one.md) | a write that was given up over HTTP/2 replaced an acknowledged one |
+| [aborted-upload-comes-back](aborted-upload-comes-back.md) | an upload that was given up was opened again |
+| [aborted-upload-still-fills-the-quota](aborted-upload-still-fills-the-quota.md) | pieces of an upload that was given up stayed for an hour |
+| [audit-misses-an-upload-given-up](audit-misses-an-upload-given-up.md) | an order was not in the audit trail |
+| [box-restored-by-cp-serves-a-deleted-file](box-restored-by-cp-serves-a-deleted-file.md) | files that were copied over the old ones passed for the originals |
+| [broken-large-upload-empties-the-trash](broken-large-upload-empties-the-trash.md) | an upload that was never published deleted every box's trash |
+| [broken-off-undo-leaves-a-box-crashing](broken-off-undo-leaves-a-box-crashing.md) | a second trial ended the first program's probation |
+| [burst-of-reads-keeps-the-news-from-a-site](burst-of-reads-keeps-the-news-from-a-site.md) | one second's reads kept the ledger's news from a site for half a minute |
+| [busy-leader-keeps-the-lead-after-a-relief](busy-leader-keeps-the-lead-after-a-relief.md) | after one relief, a leader that took every publish stayed for ten minutes |
+| [call-is-told-403-after-its-payment-was-sent](call-is-told-403-after-its-payment-was-sent.md) | a status said that a call had no effect, though it had paid |
+| [certificate-drops-a-bundle-without-a-word](certificate-drops-a-bundle-without-a-word.md) | an intermediate in a `.p7b` was left out |
+| [crowd-at-a-cut-is-refused-old-versions-and-held-reads](crowd-at-a-cut-is-refused-old-versions-and-held-reads.md) | the first pools refused a crowd at the start of a cut |
+| [crowded-late-box-calls-a-public-file-private](crowded-late-box-calls-a-public-file-private.md) | a box that knew it was behind gave 401 |
+| [deploy-drops-an-order-whose-payment-was-sent](deploy-drops-an-order-whose-payment-was-sent.md) | an order was paid for and not saved |
+| [deploy-of-a-day-old-release-fails](deploy-of-a-day-old-release-fails.md) | a day later, a deploy uploaded sound files again, and then failed |
+| [drain-strands-kept-copies-that-a-restore-gave-up](drain-strands-kept-copies-that-a-restore-gave-up.md) | a drain never ended, and 17 versions stayed out of `lost+found` |
+| [each-buckets-change-rereads-every-bucket](each-buckets-change-rereads-every-bucket.md) | a change of one bucket cost every box time for all of them |
+| [emptying-the-trash-inflates-its-share](emptying-the-trash-inflates-its-share.md) | a box believed in more room than its file system has |
+| [erased-file-stays-on-a-box-that-was-off](erased-file-stays-on-a-box-that-was-off.md) | an erased private file's bytes stayed in the demand pack |
+| [erased-large-version-empties-the-trash](erased-large-version-empties-the-trash.md) | a version that could not fit took the older ones with it |
+| [expect-with-a-star-fetches-nothing](expect-with-a-star-fetches-nothing.md) | every site was "whole" with 0 B |
+| [expiring-token-stalls-every-callers-writes](expiring-token-stalls-every-callers-writes.md) | one token's expiry held up a bucket's writes for 9 s |
+| [failed-large-upload-empties-the-trash](failed-large-upload-empties-the-trash.md) | a large upload that got 507 had deleted trash first |
+| [failed-write-back-is-taken-for-synced](failed-write-back-is-taken-for-synced.md) | a disk that refused writes for 2 s left 90 versions on two copies, uncounted |
+| [far-reads-wait-for-a-starved-floor](far-reads-wait-for-a-starved-floor.md) | a read waited seconds for three starved holders, beside idle kept copies |
+| [fast-clock-prolongs-links-and-ends-good-ones](fast-clock-prolongs-links-and-ends-good-ones.md) | a clock that was 25 s fast was believed |
+| [firefox-worker-gets-part-of-a-precompressed-object](firefox-worker-gets-part-of-a-precompressed-object.md) | the JavaScript client took a late timing for none |
+| [first-riders-of-a-late-site-get-old-versions](first-riders-of-a-late-site-get-old-versions.md) | a late box took its first read for the heal |
+| [floor-keeps-every-copys-hashes](floor-keeps-every-copys-hashes.md) | a box kept the chunk hashes of its whole floor in memory |
+| [full-disk-loses-the-names-in-the-trash](full-disk-loses-the-names-in-the-trash.md) | what a rule erased on a full disk had no name |
+| [full-trusted-box-never-frees-what-is-erased](full-trusted-box-never-frees-what-is-erased.md) | a full box moved a publisher's erasures to its trash, and stayed full |
+| [full-uplink-refuses-what-a-site-mate-has](full-uplink-refuses-what-a-site-mate-has.md) | reads that waited for a thin uplink kept every place |
+| [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking erasures |
+| [get-gives-a-signed-link-to-a-redirects-host](get-gives-a-signed-link-to-a-redirects-host.md) | the Go client passed a signed link on in Referer |
+| [guides-tunnel-takes-a-playlist-backwards](guides-tunnel-takes-a-playlist-backwards.md) | the live guide's tunnel published old playlists over new ones |
+| [host-name-lists-another-buckets-uploads](host-name-lists-another-buckets-uploads.md) | a site's host name listed another bucket's uploads |
+| [http3-uploads-in-line-stop-each-other](http3-uploads-in-line-stop-each-other.md) | one connection's uploads all stopped |
+| [http3-write-beside-a-download-is-taken-for-abandoned](http3-write-beside-a-download-is-taken-for-abandoned.md) | a waiting client was taken to have left |
+| [if-match-fails-at-a-freed-host-name](if-match-fails-at-a-freed-host-name.md) | the right ETag got 412 for good |
+| [interrupted-deploy-keeps-erased-files-from-the-trash](interrupted-deploy-keeps-erased-files-from-the-trash.md) | what an expiry erased never reached the trash |
+| [large-erasure-empties-the-trash](large-erasure-empties-the-trash.md) | the trash kept the useless tail of a large version |
+| [late-box-holds-a-closed-buckets-read-twice](late-box-holds-a-closed-buckets-read-twice.md) | a read was held for 18 s |
+| [late-box-holds-a-read-of-a-moved-origin](late-box-holds-a-read-of-a-moved-origin.md) | a late box held a read for 98 s |
+| [late-box-shows-an-observer-private-keys-in-logs](late-box-shows-an-observer-private-keys-in-logs.md) | a late box passed on another's log with a private key in it |
+| [late-links-stop-every-publish](late-links-stop-every-publish.md) | with round trips of 3 s, no publish was acknowledged |
+| [late-site-forgets-that-it-is-behind](late-site-forgets-that-it-is-behind.md) | a late site served old versions 40 s after a heal |
+| [late-site-serves-a-closed-bucket](late-site-serves-a-closed-bucket.md) | a late site served a bucket that had been made private |
+| [leaders-readers-stall-every-publish](leaders-readers-stall-every-publish.md) | a leader with more reads than CPU slowed every publish, and kept the lead |
+| [long-history-makes-each-read-in-a-cut-dear](long-history-makes-each-read-in-a-cut-dear.md) | in a cut, each read of a feed walked all of its versions |
+| [lost-and-found-parts-overlap](lost-and-found-parts-overlap.md) | parts joined as the guide says made a longer file |
+| [misses-pile-up-at-the-fetchers-lock](misses-pile-up-at-the-fetchers-lock.md) | a late link took a box from 80 MB to over 1,000 |
+| [mistyped-token-command-exits-0](mistyped-token-command-exits-0.md) | `token rm ID` printed the help, and the token lived |
+| [multipart-completion-joins-another-uploads-parts](multipart-completion-joins-another-uploads-parts.md) | a version had another upload's bytes |
+| [new-token-is-called-foreign-by-a-private-read](new-token-is-called-foreign-by-a-private-read.md) | a good token got 401 |
+| [one-hung-sync-holds-healthy-boxes-uploads-for-30-s](one-hung-sync-holds-healthy-boxes-uploads-for-30-s.md) | one box's hung disk held uploads at another |
+| [one-mistyped-disk-empties-every-trash](one-mistyped-disk-empties-every-trash.md) | a box that stated too large a disk emptied every trash |
+| [one-wrong-clock-stops-an-https-origin-everywhere](one-wrong-clock-stops-an-https-origin-everywhere.md) | outside certificates were tested by the box's own clock |
+| [origins-reader-is-refused-after-five-minutes](origins-reader-is-refused-after-five-minutes.md) | a large file's first reader was given up before its fetch |
+| [outage-repair-does-not-grow-with-the-network](outage-repair-does-not-grow-with-the-network.md) | 25 copysets a second, however many boxes |
+| [overlapping-downloads-put-the-older-version-back](overlapping-downloads-put-the-older-version-back.md) | of two downloads to one path, the older was left |
+| [power-cut-after-a-drain-loses-a-note](power-cut-after-a-drain-loses-a-note.md) | a trash file that was handed on lost its name |
+| [power-cut-wipes-the-trashs-notes](power-cut-wipes-the-trashs-notes.md) | files that had just reached the trash lost their names |
+| [presigned-write-is-taken-at-the-riders-name](presigned-write-is-taken-at-the-riders-name.md) | a name that any box can pose as took a write |
+| [prometheus-sends-its-token-in-the-clear-behind-a-proxy](prometheus-sends-its-token-in-the-clear-behind-a-proxy.md) | boxes that were found by HTTPS were scraped by HTTP |
+| [recover-cannot-look-past-a-bad-sector](recover-cannot-look-past-a-bad-sector.md) | only `--force` worked |
+| [rejoined-disk-leaves-its-kept-copies-behind](rejoined-disk-leaves-its-kept-copies-behind.md) | "it can be switched off", with 16 last copies on it |
+| [replacing-the-admin-token-in-an-upgrade-ends-both](replacing-the-admin-token-in-an-upgrade-ends-both.md) | a rotation in mid-upgrade left no admin token |
+| [restart-brings-back-an-origins-old-lifetime](restart-brings-back-an-origins-old-lifetime.md) | a lifetime that an origin had shortened came back |
+| [restart-lets-the-trash-take-all-spare-room](restart-lets-the-trash-take-all-spare-room.md) | after a restart the trash grew to twice its share |
+| [restarting-steward-stops-repair](restarting-steward-stops-repair.md) | one trusted box that keeps restarting leaves dead boxes unreplaced |
+| [restore-resumes-a-stopped-upgrade](restore-resumes-a-stopped-upgrade.md) | a restored network took up a bad release again |
+| [restore-slows-with-all-that-is-missing](restore-slows-with-all-that-is-missing.md) | holders that lacked everything spent their CPU asking each other for it |
+| [restored-container-serves-a-deleted-file](restored-container-serves-a-deleted-file.md) | copied volumes passed for moved ones in a new container |
+| [resumed-s3-download-joins-two-versions-as-a-cut-ends](resumed-s3-download-joins-two-versions-as-a-cut-ends.md) | `wget -c` joined two versions at a heal |
+| [retry-gets-404-once-its-modules-path-is-writable](retry-gets-404-once-its-modules-path-is-writable.md) | the retry of a saved order got 404 |
+| [retry-is-refused-once-a-rollback-takes-its-rule](retry-is-refused-once-a-rollback-takes-its-rule.md) | the retry of a saved order got 405 |
+| [revoke-drops-kept-copies-that-a-restore-gave-up](revoke-drops-kept-copies-that-a-restore-gave-up.md) | `revoke` took 18 of 50 versions, with no `--force` |
+| [revoke-misses-files-adopted-while-it-checks](revoke-misses-files-adopted-while-it-checks.md) | a file was in neither of two counts |
+| [revoke-takes-a-silent-boxs-trash](revoke-takes-a-silent-boxs-trash.md) | two silent boxes were revoked with the only trash of 9 files |
+| [revoked-token-aborts-an-upload-at-a-heal](revoked-token-aborts-an-upload-at-a-heal.md) | a revoked token ended another's upload |
+| [revoked-token-sets-the-next-deploys-headers](revoked-token-sets-the-next-deploys-headers.md) | a deploy published a revoked token's headers |
+| [rm-leaves-an-origins-files-that-are-read-with-a-query](rm-leaves-an-origins-files-that-are-read-with-a-query.md) | `photo.jpg?v=3` outlived its takedown |
+| [rm-prefix-at-a-host-name-deletes-other-names](rm-prefix-at-a-host-name-deletes-other-names.md) | `docs/docs/old/a` went in place of `docs/old/a` |
+| [rm-prefix-behind-nginx-deletes-the-whole-bucket](rm-prefix-behind-nginx-deletes-the-whole-bucket.md) | `rm --prefix site/.` deleted every name |
+| [rm-prefix-is-refused-until-a-recovery-is-confirmed](rm-prefix-is-refused-until-a-recovery-is-confirmed.md) | a takedown could not be repeated when the guide says to |
+| [rm-prefix-misses-names-just-published](rm-prefix-misses-names-just-published.md) | `rm --prefix` left names, and exited 0 |
+| [rollback-says-removed-of-a-file-that-it-leaves-served](rollback-says-removed-of-a-file-that-it-leaves-served.md) | a name that a rollback called removed was served for a day |
+| [s3-download-joins-two-versions-as-a-cut-begins](s3-download-joins-two-versions-as-a-cut-begins.md) | a download had ranges of two versions |
+| [s3-range-is-refused-after-a-large-self-copy](s3-range-is-refused-after-a-large-self-copy.md) | a copy's equal bytes passed for others |
+| [s3-refuses-the-old-version-of-a-large-file-in-a-cut](s3-refuses-the-old-version-of-a-large-file-in-a-cut.md) | `HEAD` got 503 with the old version on the box |
+| [s3-self-copy-runs-an-origins-module](s3-self-copy-runs-an-origins-module.md) | changing a header made a visitor's module a service |
+| [s3-sync-fails-after-anothers-burst](s3-sync-fails-after-anothers-burst.md) | an `aws s3 sync` on a thin link fails just after an overload |
+| [saved-write-is-called-refused-behind-nginx](saved-write-is-called-refused-behind-nginx.md) | a write that took effect was reported as refused |
+| [service-goes-by-its-boxs-wrong-clock](service-goes-by-its-boxs-wrong-clock.md) | an order went to a folder that was closed an hour ago |
+| [service-times-out-in-a-cut-instead-of-serving-the-old](service-times-out-in-a-cut-instead-of-serving-the-old.md) | a call got 504 in a cut, though the box had each of its files |
+| [site-hears-no-news-behind-its-first-three-boxes](site-hears-no-news-behind-its-first-three-boxes.md) | boxes with an uplink heard nothing behind three that had none |
+| [slow-riders-slow-every-other-download](slow-riders-slow-every-other-download.md) | 300 slow riders made another's download twenty times slower |
+| [slow-riders-take-all-of-a-boxs-memory](slow-riders-take-all-of-a-boxs-memory.md) | 5,000 slow riders filled a box of 1 GiB |
+| [slow-voter-honours-expired-tokens](slow-voter-honours-expired-tokens.md) | with one voter dead, one slow clock set the date |
+| [stalled-disk-crashes-a-busy-box](stalled-disk-crashes-a-busy-box.md) | a box died when its disk stalled for a few seconds |
+| [starved-box-calls-a-sound-disk-sick](starved-box-calls-a-sound-disk-sick.md) | boxes that were short of CPU blamed their disks |
+| [starved-box-neither-answers-nor-refuses](starved-box-neither-answers-nor-refuses.md) | with a third of its CPU, a site left reads unanswered for 10 s |
+| [starved-holders-give-an-old-version](starved-holders-give-an-old-version.md) | with no cut, a box served an old version because its holders were short of CPU |
+| [starved-site-tips-over](starved-site-tips-over.md) | a site with 45% of its CPU served a fifth of its reads |
+| [status-calls-an-expired-certificate-well](status-calls-an-expired-certificate-well.md) | "Nothing is wrong", while every handshake failed |
+| [stopped-voting-is-no-error](stopped-voting-is-no-error.md) | a voter whose seat had been given away logged an error |
+| [surviving-boxes-never-follow-a-restore](surviving-boxes-never-follow-a-restore.md) | boxes that outlived a restore stayed in the old epoch |
+| [thin-link-never-catches-up-from-a-box-that-was-late](thin-link-never-catches-up-from-a-box-that-was-late.md) | a pull was given up while its bytes were arriving |
+| [token-from-before-the-upgrade-outlives-its-maker](token-from-before-the-upgrade-outlives-its-maker.md) | tokens that 0.4.0 made named no maker |
+| [token-outlives-its-revoked-maker](token-outlives-its-revoked-maker.md) | a leaked token's own tokens lived on |
+| [trash-fills-its-ext4-folder](trash-fills-its-ext4-folder.md) | a large trash would fill its one folder |
+| [trash-mixes-two-large-versions](trash-mixes-two-large-versions.md) | nothing said which parts made which version |
+| [trash-takes-every-inode-and-stops-publishing](trash-takes-every-inode-and-stops-publishing.md) | a feed under a rule stopped all publishing, with no fault |
+| [trash-that-is-deleted-by-hand-comes-back](trash-that-is-deleted-by-hand-comes-back.md) | files that an operator deleted were called corrupt, and copied back |
+| [undo-has-a-rule-erase-a-kept-version](undo-has-a-rule-erase-a-kept-version.md) | a rule erased a version that it should have kept |
+| [undone-deletion-freezes-an-origins-file](undone-deletion-freezes-an-origins-file.md) | an undo served an origin's file for good |
+| [upgrade-finish-succeeds-at-an-old-box](upgrade-finish-succeeds-at-an-old-box.md) | an old box had nothing to finish, and said that it had |
+| [upgrade-tries-a-trusted-box-first](upgrade-tries-a-trusted-box-first.md) | the first wave was a voter |
+| [upgrade-wait-passes-over-a-draining-box](upgrade-wait-passes-over-a-draining-box.md) | "done: 3 of 3", of four boxes |
+| [voters-with-no-inodes-cannot-erase](voters-with-no-inodes-cannot-erase.md) | with bytes to spare and no inode, every voter stopped |
+| [well-boxes-wait-for-starved-site-mates](well-boxes-wait-for-starved-site-mates.md) | with a third of a site starved, nobody stood aside |
+| [withdrawn-fetch-url-goes-to-a-public-backup](withdrawn-fetch-url-goes-to-a-public-backup.md) | a public backup had a URL's key |
+| [wrong-clock-locks-out-the-aws-sdk](wrong-clock-locks-out-the-aws-sdk.md) | a box talked Amazon's SDK into a time that it then refused |
 
 ## Ended with format 6
 

@@ -16,3 +16,5 @@ and the cookie is all that it has. So a bounded cookie must err for some N, and 
 Two tests there are expected to fail: `TestKnownIssueAFullCookieDoesNotRuleOutTheVersionThatItsClientLastSaw` and `TestKnownIssueACurlWithFiftyRequestsAlwaysInFlightForgetsNothingAndIsNotRefused`.
 So is `TestKnownIssueAFullCookieHidesNoUnchangedFileInACut` in `lab/doors`, where a rider who has read 200 new names is refused an unchanged one in their folder.
 `curl -Z` met the limit after 32 names, since it sends its newest cookies first. A box now puts them in order: `TestACurlWithAFewRequestsAlwaysInFlightIsHeldOnlyToWhatItHasSeen`.
+
+The case `cookies-hide-an-unchanged-file-in-a-cut` shows the same bug.

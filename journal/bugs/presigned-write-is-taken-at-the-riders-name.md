@@ -11,3 +11,5 @@
 **Test.** `TestAWritesCredentialIsCheckedInItsQueryAsInItsHeader`.
 
 **Cost.** None.
+
+The second tester's case is `presigned-write-passes-at-a-riders-name`.

@@ -6,4 +6,4 @@
 
 **Cause.** Not proved. A box that finds a large version's parts before it is told of the erasure, or is never told, can't know that they belong together. It then judges them one by one.
 
-**Open.** The model doesn't judge that box's deletions in that step, if it has deleted a part that had just come.
+**Open.** The model lets such a part go alone, and lets it push others out if its whole version has no room. It judges all else. No test shows the bug at will.

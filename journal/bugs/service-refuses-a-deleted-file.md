@@ -14,3 +14,5 @@ A cookie could note the latest *birth* of any name that it has seen, since only 
 0.3.0 has written would lack it, and a live stream's reader sees a birth every second.
 
 **Test.** `TestABoxThatIsCutOffSaysThatADeletedFileIsMissingToAClientThatIsAheadOnAnotherName` in `internal/service` is expected to fail.
+
+The case `service-refuses-a-deleted-file-in-a-cut` shows what is still open.

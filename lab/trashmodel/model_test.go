@@ -236,10 +236,7 @@ func (m *model) judge() (deleted int) {
 		for f := range m.was[b].copies {
 			hadCopies[f]++
 		}
-		isNewPart := func(f *file) bool { return f.rec.Name.IsPart() && !m.was[b].trash[f] }
-		if b != m.wasOff || len(gone.where(isNewPart)) == 0 { // the known bug returning-box-judges-parts-apart
-			m.judgeDeletions(b, now, own, gone)
-		}
+		m.judgeDeletions(b, now, own, gone)
 		deleted += len(gone)
 		m.mostBytes[b] = max(m.mostBytes[b], min(own.with(now.trash).asTrash().bytes, m.mostShare(b, now)))
 		m.was[b] = now
@@ -288,10 +285,12 @@ func (m *model) judgeDeletions(b *box, now holdings, own, gone fileSet) {
 	left := had.where(func(f *file) bool { return !gone[f] })
 	isNeeded := false
 	for f := range gone {
-		if kept := own.of(f.version).where(func(part *file) bool { return !gone[part] }); len(kept) > 0 {
+		// The known bug returning-box-judges-parts-apart: such a part may go alone, and may have pushed others out.
+		isJudgedApart := b == m.wasOff && f.rec.Name.IsPart() && !m.was[b].trash[f]
+		if kept := own.of(f.version).where(func(part *file) bool { return !gone[part] }); len(kept) > 0 && !isJudgedApart {
 			m.t.Fatalf("%s deleted %s, and kept %d other parts of version %d", b.Box, f.rec.Name, len(kept), f.version)
 		}
-		isNeeded = isNeeded || couldFit(f) && !left.with(had.of(f.version)).asTrash().fitsIn(leastShare)
+		isNeeded = isNeeded || (couldFit(f) || isJudgedApart) && !left.with(had.of(f.version)).asTrash().fitsIn(leastShare)
 	}
 	if lost := gone.where(couldFit); len(lost) > 0 && !isNeeded {
 		m.t.Fatalf("%s deleted %+v from its trash, and has %+v, where it may have %+v", b.Box, lost.asTrash(), left.asTrash(), leastShare)

@@ -17,6 +17,7 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
+	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -321,4 +322,27 @@ func TestReadsThatHaveWaitedLongGiveTheirPlacesUpToOneThatASiteMateCanAnswer(t *
 			t.Error("the places never ran out")
 		}
 	})
+}
+
+func TestKnownIssueACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed(t *testing.T) {
+	var symptom error
+	scenario(t, line(2, 1), func(r *rig) {
+		far := r.publish("b/far", kb, "a0")
+		old := r.publish("b/board", kb, "b0")
+		r.publish("b/board", kb, "a0")
+		r.world.IsolateSites("b")
+		var reading sync.WaitGroup
+		for range 9000 {
+			reading.Go(func() { r.try("b0", api.Query{Name: far.Name}) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		switch o := r.try("b0", api.Query{Name: old.Name}); {
+		case admission.IsShed(o.err):
+			symptom = o.err
+		case o.err != nil || o.Record.Version != old.Version:
+			t.Errorf("the read got version %d: %v", o.Record.Version, o.err)
+		}
+		reading.Wait()
+	})
+	knownbug.Expect(t, "full-places-refuse-an-old-version-that-is-on-the-box", symptom)
 }

@@ -1,0 +1,9 @@
+# given-up-put-undoes-the-same-clients-deploy: a held put lands after the same user's deploy
+
+**Found by** an independent tester of marked writes. 0.4.0 has it too.
+
+**Showed.** A `put` was interrupted while a proxy held it. It then replaced the file of the same user's next `deploy`. It also landed after `rm --prefix` had exited 0.
+
+**Cause.** Only a put or a deletion of the same name tells the ledger that [a marked write](../marked-writes.md) was given up.
+
+**Open.** A deploy could first have each of its bucket's unsettled writes refused. It has no test yet.
