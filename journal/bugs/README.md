@@ -46,7 +46,6 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [old-version-crowds-out-an-expected-file](old-version-crowds-out-an-expected-file.md) | one file's two versions take an unchanged file's room | `TestKnownIssueAnUnchangedFileIsKeptWhileAnothersNextVersionComes` |
 | [one-broken-link-hangs-a-boxs-publishes](one-broken-link-hangs-a-boxs-publishes.md) | a box that reaches every voter but the leader can't publish | `TestKnownIssueAVoterThatReachesAllButTheLeaderCanPublish` |
 | [one-names-writes-go-one-at-a-time](one-names-writes-go-one-at-a-time.md) | a box commits 9 to 39 writes of one name a second | `TestTwoWritesOfOneNameShareATripToTheLeader` |
-| [open-upload-lets-the-trash-block-repair](open-upload-lets-the-trash-block-repair.md) | erased files outranked a saved version's third copy | none |
 | [origin-crowd-evicts-what-it-just-fetched](origin-crowd-evicts-what-it-just-fetched.md) | in a crowd, an origin's object made way before its reader had it | `TestKnownIssueMoreFetchesAtOnceThanABucketsShareAreAllKeptForTheirReaders` |
 | [origin-file-dated-ahead-is-fetched-whole-each-second](origin-file-dated-ahead-is-fetched-whole-each-second.md) | an origin's file with a date in the future is never confirmed | `TestKnownIssueAFileThatIsDatedAheadIsNotFetchedWholeEachSecond` |
 | [other-sites-host-names-lock-riders-out-of-a-cut-off-box](other-sites-host-names-lock-riders-out-of-a-cut-off-box.md) | freeing over 1,024 host names refuses riders at others | `TestKnownIssueFreeingOtherHostNamesRefusesNoRiderInACut` |
@@ -152,6 +151,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [one-hung-sync-holds-healthy-boxes-uploads-for-30-s](one-hung-sync-holds-healthy-boxes-uploads-for-30-s.md) | one box's hung disk held uploads at another |
 | [one-mistyped-disk-empties-every-trash](one-mistyped-disk-empties-every-trash.md) | a box that stated too large a disk emptied every trash |
 | [one-wrong-clock-stops-an-https-origin-everywhere](one-wrong-clock-stops-an-https-origin-everywhere.md) | outside certificates were tested by the box's own clock |
+| [open-upload-lets-the-trash-block-repair](open-upload-lets-the-trash-block-repair.md) | erased files outranked a saved version's third copy |
 | [origins-reader-is-refused-after-five-minutes](origins-reader-is-refused-after-five-minutes.md) | a large file's first reader was given up before its fetch |
 | [outage-repair-does-not-grow-with-the-network](outage-repair-does-not-grow-with-the-network.md) | 25 copysets a second, however many boxes |
 | [overlapping-downloads-put-the-older-version-back](overlapping-downloads-put-the-older-version-back.md) | of two downloads to one path, the older was left |

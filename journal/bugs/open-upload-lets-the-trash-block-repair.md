@@ -8,8 +8,9 @@
 
 **Fix.** It makes way for a version that a census shows to be below its floor, whatever else is there. Moves and kept copies still wait.
 
-**Still open.** The tester's script passed once with this, and then failed, with 4 to 6 of 30 versions on two copies. The cause of that is not known. It did not help to keep a part that has no room from counting against its copyset.
+**A second cause.** The script still failed, and the trash was blamed, wrongly. Two of the upload's own parts had no room, and each try at one was paid for as 11 s of the box's paced copying.
+So the saved versions seldom got a turn. A copy that finds no room now gives its turn back. The script then passed three times of three.
 
-**Test.** `TestTheTrashMakesWayBesideAnOpenUploadForAVersionThatIsShortOfCopies`.
+**Test.** `TestTheTrashMakesWayBesideAnOpenUploadForAVersionThatIsShortOfCopies`, and `TestCopiesThatFindNoRoomTakeNoTurnsFromThoseThatDo`, which failed ten times of ten without the second fix.
 
 **Cost.** That box's oldest trash may go for want of room that an upload later gives back. Each such copy costs a census.

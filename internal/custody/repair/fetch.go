@@ -146,6 +146,10 @@ func (rp *Repairer) fetchEach(ctx context.Context, wanted []wantedCopy, f fetchi
 			if errs[i] == nil && f.holding != nil {
 				rp.addToHalf(f.holding, -c.Size)
 			}
+			tookTurn := !t.isUrgent() && len(c.have) > 0
+			if tookTurn && errors.Is(errs[i], errNotStored) && object.AsRefusal(errs[i]).Reason == object.NoRoom {
+				rp.returnTurn(t, c.Size)
+			}
 			return nil
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/custody/custodytest"
+	"harborline.example/tidewater/internal/roster"
 )
 
 func TestABoxThatGaveACopysetUpStandsInWhenNoOtherCan(t *testing.T) {
@@ -61,6 +62,26 @@ func TestADrainIsRefusedIfOnlyASilentBoxCouldTakeItsCopies(t *testing.T) {
 		err := n.Box("s1-0").Repairer.CheckDrain()
 		if err != nil {
 			t.Error(err)
+		}
+	})
+}
+
+func TestCopiesThatFindNoRoomTakeNoTurnsFromThoseThatDo(t *testing.T) {
+	scenario(t, 5, 1, func(t *testing.T, n *custodytest.Network) {
+		const (
+			large = 15 << 20
+			small = 1<<20 + 1
+		)
+		publishOn(t, n, 3, large, "s0-0", "s1-0", "s2-0")
+		records := publishOn(t, n, 10, small, "s0-0", "s1-0", "s3-0")
+		for _, box := range []roster.Box{"s2-0", "s3-0", "s4-0"} {
+			usage := n.Box(box).Floor.Usage()
+			occupy(t, n, box, usage.Limit-usage.Floor-usage.Kept-(large-small))
+		}
+		n.Crash("s0-0")
+		time.Sleep(deadline)
+		for _, rec := range records {
+			n.ExpectFloor(rec, "s0-0")
 		}
 	})
 }

@@ -105,7 +105,19 @@ func (rp *Repairer) takeTurn(h *holding, t terms, bytes int64) (wait time.Durati
 		h.progress = progress{} // to wait by choice is no stall
 		return wait
 	}
-	cost := time.Duration(max(bytes, t.leastBytes)) * (time.Second / time.Duration(t.bytesPerS))
-	rp.paidAt[p] = time.Now().Add(wait + cost)
+	rp.paidAt[p] = time.Now().Add(wait + t.cost(bytes))
 	return 0
+}
+
+// returnTurn gives back what a paced copy has paid for its bytes, if it found no room for them.
+// One that never fits would otherwise take the turns of those that do.
+func (rp *Repairer) returnTurn(t terms, bytes int64) {
+	rp.mu.Lock()
+	defer rp.mu.Unlock()
+	p := pace{bytesPerS: t.bytesPerS, sizeClass: sizeClass(bytes)}
+	rp.paidAt[p] = rp.paidAt[p].Add(t.cost(0) - t.cost(bytes))
+}
+
+func (t terms) cost(bytes int64) time.Duration {
+	return time.Duration(max(bytes, t.leastBytes)) * (time.Second / time.Duration(t.bytesPerS))
 }
