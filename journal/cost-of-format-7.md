@@ -2,14 +2,14 @@
 
 Each row is three runs of `1a950c4d` and three of the new build, in turn, on a quiet machine of 32 AMD EPYC cores. The mends were timed together, and not one by one.
 
-**Reads,** at `afc5838f`, which has the new gate, though not its last changes to the number of places. A corner of the target ran on six cores: 16 boxes with 100 reads a second each, eight far holders, and 50 publishes a second.
-The lab called itself a bottleneck in two runs of each.
+**Reads,** at `75314c8b`. A corner of the target ran on six cores: 16 boxes with 100 reads a second each, eight far holders, and 50 publishes a second.
+The lab called itself a bottleneck in five of the six runs.
 
 | | `1a950c4d` | new |
 | --- | --- | --- |
-| p99 wait, ms | 26.2, 24.3, 25.0 | 23.9, 25.6, 24.0 |
-| a box's share of a core, % | 9.1, 8.4, 8.9 | 8.3, 8.8, 8.5 |
-| its messages a second | 265, 264, 263 | 256, 264, 263 |
+| p99 wait, ms | 26.5, 26.0, 25.7 | 27.3, 24.6, 23.9 |
+| a box's share of a core, % | 9.8, 9.4, 8.4 | 9.6, 8.5, 7.5 |
+| its messages a second | 266, 264, 269 | 270, 266, 266 |
 | failed reads, of 32,684 | 0, 0, 0 | 0, 0, 0 |
 
 **Publishes,** at `2bb5811a`. Ten boxes on eight cores took 300 a second for 25 s, with real syncs. These were unmarked writes over HTTP/1.1, so marks and HTTP/2's pings were not timed.

@@ -11,5 +11,7 @@
 **Attack.** The first version took the note's being there for enough. A restored box refused by it, rewrote its progress as its own, and served the file after a reboot (`restored-box-serves-a-deleted-file-after-a-later-reboot`). `TestACopyThatIsShortOfItsNoteStaysInDoubtOnceARebootHasEndedThat` has that.
 
 **Test.** `TestFilesThatArePutBackInANewContainerAreInDoubtThoughTheHostHasNotRebooted`.
+The harness's reboot kept `/dev/shm`, as no real one does, so the box now went by a note that should have gone. `TestABoxWhoseFilesArePutBackServesNoDeletedNameAfterARebootInACut` failed 7 times of 24.
+That reboot now ends the notes, and the test, unchanged, passed 24 times of 24.
 
 **Cost.** Credentials that are copied to another path are in doubt until a leader is reached, even with no reboot.

@@ -137,11 +137,11 @@ func (f *FileSystem) Hang(folder string) (release func()) {
 	return release
 }
 
-// StartInAnotherBoot starts a dead box, and shows it another boot of the kernel, as after a power cut.
+// StartInAnotherBoot starts a dead box, and shows it another boot of the kernel, with none of its notes in memory, as after a power cut.
 func (b *Box) StartInAnotherBoot() {
 	bootID := filepath.Join(b.t.TempDir(), "boot_id")
 	Must(b.t, os.WriteFile(bootID, fmt.Appendf(nil, "00000000-0000-4000-8000-%012x\n", time.Now().UnixMicro()%(1<<48)), 0o644))
-	const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"`
+	const script = `mount --bind "$0" /proc/sys/kernel/random/boot_id && mount -t tmpfs -o mode=700 none "/dev/shm/tidewater-$(id -u)" && exec "$@"`
 	if b.Argv[0] == "unshare" && b.Argv[4] == script {
 		b.Argv[5] = bootID
 	} else {
