@@ -2,9 +2,12 @@ package client
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,7 +16,7 @@ import (
 // noteLife is far longer than any proxy holds a write.
 const noteLife = 24 * time.Hour
 
-// A writeNote is an empty file, NAME-TIME-ID, that is locked while its write is awaited, and stays if that ends in doubt.
+// A writeNote is a file, NAME-TIME-ID, that is locked while its write is awaited, and stays if that ends in doubt.
 // So a later process finds the writes that were given up, even by one that was killed.
 type writeNote struct {
 	file *os.File
@@ -22,12 +25,19 @@ type writeNote struct {
 	givenUp, givenUpPaths []string
 }
 
+// A noteText is what a note has in it. One folder serves every network, so Box and TokenHash say whose the write is.
+type noteText struct{ Name, Box, TokenHash string }
+
+func shortHash(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return fmt.Sprintf("%x", sum[:16])
+}
+
 // noteWrite gives nil if the folder can't be written.
-func noteWrite(dir, name, id string) *writeNote {
-	sum := sha256.Sum256([]byte(name))
-	prefix := fmt.Sprintf("%x", sum[:16])
+func noteWrite(dir, id string, text noteText) *writeNote {
+	prefix := shortHash(text.Name)
 	n := &writeNote{path: filepath.Join(dir, fmt.Sprintf("%s-%019d-%s", prefix, time.Now().UnixNano(), id))}
-	if os.MkdirAll(dir, 0o700) != nil || n.create(filepath.Join(dir, fmt.Sprintf("new-%019d-%s", time.Now().UnixNano(), id))) != nil {
+	if os.MkdirAll(dir, 0o700) != nil || n.create(filepath.Join(dir, fmt.Sprintf("new-%019d-%s", time.Now().UnixNano(), id)), text) != nil {
 		return nil
 	}
 	others, _ := os.ReadDir(dir) // one that is missed only leaves its write as it would be with no note
@@ -40,13 +50,14 @@ func noteWrite(dir, name, id string) *writeNote {
 }
 
 // create locks the file before it has its name, or another process might take its write for given up.
-func (n *writeNote) create(draft string) (err error) {
+func (n *writeNote) create(draft string, text noteText) (err error) {
 	n.file, err = os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
 	err = lockToWrite(n.file)
 	if err == nil {
+		_ = json.NewEncoder(n.file).Encode(text) // on a full disk, an empty note still serves its name's next write
 		err = os.Rename(draft, n.path)
 	}
 	if err != nil {
@@ -58,16 +69,11 @@ func (n *writeNote) create(draft string) (err error) {
 
 // consider takes another note's write for given up, if it is of the same name and not locked. It removes a note that has outlived its use.
 func (n *writeNote) consider(path, prefix string) {
-	parts := strings.Split(filepath.Base(path), "-")
-	if len(parts) != 3 {
-		return
-	}
-	unixNs, err := strconv.ParseInt(parts[1], 10, 64)
-	isOld := time.Since(time.Unix(0, unixNs)) > noteLife
+	other, isNote := parseNoteName(path)
 	switch {
-	case err != nil || parts[0] != prefix && !isOld || !isUnlocked(path):
-	case parts[0] == prefix:
-		n.givenUp = append(n.givenUp, parts[2])
+	case !isNote || other.prefix != prefix && !other.isOld || !isUnlocked(path):
+	case other.prefix == prefix:
+		n.givenUp = append(n.givenUp, other.id)
 		n.givenUpPaths = append(n.givenUpPaths, path)
 	default:
 		os.Remove(path)
@@ -85,4 +91,45 @@ func (n *writeNote) end(isConfirmed, isInDoubt bool) {
 			os.Remove(path)
 		}
 	}
+}
+
+// A noteName is what the name of a note's file says.
+type noteName struct {
+	prefix, id string
+	isOld      bool
+}
+
+func parseNoteName(path string) (_ noteName, isNote bool) {
+	parts := strings.Split(filepath.Base(path), "-")
+	if len(parts) != 3 {
+		return noteName{}, false
+	}
+	unixNs, err := strconv.ParseInt(parts[1], 10, 64)
+	return noteName{prefix: parts[0], id: parts[2], isOld: time.Since(time.Unix(0, unixNs)) > noteLife}, err == nil
+}
+
+// notedDoubts lists the writes in Config.DoubtsDir that nobody awaits, and that had this Client's token or one of its boxes.
+func (c *Client) notedDoubts() (writes []doubtedWrite) {
+	files, _ := os.ReadDir(c.cfg.DoubtsDir) // a folder that can't be read has had no notes
+	for _, file := range files {
+		path := filepath.Join(c.cfg.DoubtsDir, file.Name())
+		note, isNote := parseNoteName(path)
+		if !isNote || note.isOld {
+			continue
+		}
+		var text noteText
+		encoded, _ := os.ReadFile(path) // one that has gone has been settled
+		if json.Unmarshal(encoded, &text) != nil || !isUnlocked(path) {
+			continue
+		}
+		write := doubtedWrite{name: text.Name, id: note.id, notePath: path}
+		box, err := url.Parse(text.Box)
+		if slices.ContainsFunc(c.boxes.given, func(given *url.URL) bool { return given.String() == text.Box }) {
+			writes = append(writes, write)
+		} else if err == nil && text.TokenHash == shortHash(c.cfg.Token) {
+			write.host = box.Host
+			writes = append(writes, write)
+		}
+	}
+	return writes
 }

@@ -10,13 +10,13 @@ import (
 
 func TestOnlyWritesOfItsNameThatEndedInDoubtAreTakenForGivenUp(t *testing.T) {
 	dir := t.TempDir()
-	awaited := noteWrite(dir, "live/score", "awaited")
-	noteWrite(dir, "live/score", "refused").end(false, false)
-	noteWrite(dir, "live/score", "doubted").end(false, true)
-	noteWrite(dir, "live/score", "killed").file.Close()
-	other := noteWrite(dir, "live/clock", "other")
+	awaited := noteWrite(dir, "awaited", noteText{Name: "live/score"})
+	noteWrite(dir, "refused", noteText{Name: "live/score"}).end(false, false)
+	noteWrite(dir, "doubted", noteText{Name: "live/score"}).end(false, true)
+	noteWrite(dir, "killed", noteText{Name: "live/score"}).file.Close()
+	other := noteWrite(dir, "other", noteText{Name: "live/clock"})
 	other.end(false, true)
-	next := noteWrite(dir, "live/score", "next")
+	next := noteWrite(dir, "next", noteText{Name: "live/score"})
 	if !slices.Equal(next.givenUp, []string{"doubted", "killed"}) {
 		t.Errorf("it gives up %q", next.givenUp)
 	}

@@ -26,6 +26,7 @@ func run(t *testing.T, handler http.HandlerFunc, args ...string) (output string,
 }
 
 func runTo(t *testing.T, out io.Writer, handler http.HandlerFunc, args ...string) error {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // or one test would give up another's writes
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/problem+json") // as a box's refusal has
 		handler(w, r)

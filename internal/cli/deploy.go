@@ -83,7 +83,8 @@ type deployment struct {
 	folder     *os.Root
 	listed     listing // before any file was read
 	http       *http.Client
-	preferred  atomic.Int64 // the box that last answered
+	writer     *client.Client // knows of the user's writes that are in doubt
+	preferred  atomic.Int64   // the box that last answered
 	// taken counts the requests that have succeeded.
 	taken atomic.Int64
 	// inDoubt is set once a box may have had an offer, and has not said what became of it. Only a release ends that doubt.
@@ -109,7 +110,8 @@ type deployment struct {
 }
 
 func (in *invocation) newDeployment(bucket string) (*deployment, error) {
-	if _, err := in.client(); err != nil {
+	c, err := in.client()
+	if err != nil {
 		return nil, err
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -119,7 +121,7 @@ func (in *invocation) newDeployment(bucket string) (*deployment, error) {
 	transport.Protocols = new(http.Protocols)
 	transport.Protocols.SetHTTP1(true)
 	transport.TLSClientConfig = nil // the default one offers HTTP/2
-	d := &deployment{invocation: in, bucket: bucket, id: rand.Text(), http: &http.Client{Transport: transport}, staged: map[object.Version]string{}}
+	d := &deployment{invocation: in, writer: c, bucket: bucket, id: rand.Text(), http: &http.Client{Transport: transport}, staged: map[object.Version]string{}}
 	return d, object.CheckBucket(bucket)
 }
 

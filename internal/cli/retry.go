@@ -31,9 +31,14 @@ const (
 )
 
 // send tries the boxes in turn, until one gives an answer that another would only repeat.
-// That must have one of the statuses that mean success for the request.
+// That must have one of the statuses that mean success for the request. No write that the user has given up takes effect after an order.
 func (d *deployment) send(ctx context.Context, method string, at url.URL, header http.Header, body *io.SectionReader, answer any, successes ...int) error {
 	isOrder := method == http.MethodPost && !strings.HasPrefix(at.Path, uploadsPath) // readers see nothing of an upload
+	if isOrder {
+		if err := d.writer.GiveUp(ctx); err != nil {
+			return err
+		}
+	}
 	header.Set("Authorization", "Bearer "+d.token)
 	if method == http.MethodPost {
 		header.Set("Prefer", "processing")

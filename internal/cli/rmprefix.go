@@ -42,6 +42,9 @@ func (in *invocation) deleteUnder(ctx context.Context, prefix string, erases boo
 	if err != nil {
 		return err
 	}
+	if err := c.GiveUp(ctx); err != nil { // or a name that is not listed might come afterwards
+		return fmt.Errorf("%w; nothing was deleted", in.advise(err))
+	}
 	names, err := listCurrent(ctx, c, prefix)
 	if err == nil && len(names) == 0 {
 		_, err = object.ParsePrefix(prefix, namesAt(ctx, c))

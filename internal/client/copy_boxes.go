@@ -181,6 +181,12 @@ func (b *boxes) noteDoubt(name, id string, box *url.URL) {
 	b.doubts[name] = &doubt{box: box, ids: latestIDs(append(ids, id))}
 }
 
+func (b *boxes) allDoubts() map[string]*doubt {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.doubts)
+}
+
 // settle forgets the doubt that came before a confirmed write. One that has arisen meanwhile stays.
 func (b *boxes) settle(name string, earlier *doubt) {
 	b.mu.Lock()

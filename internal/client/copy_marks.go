@@ -5,6 +5,7 @@ package client
 import (
 	"crypto/rand"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 )
@@ -26,11 +27,11 @@ type mark struct {
 	note *writeNote
 }
 
-// newMark is for a write that follows a doubt, which may be nil. It must be followed by end.
-func (c *Client) newMark(name string, earlier *doubt) mark {
+// newMark is for a write that goes first to a box, and follows a doubt, which may be nil. It must be followed by end.
+func (c *Client) newMark(name string, box *url.URL, earlier *doubt) mark {
 	m := mark{id: rand.Text()}
 	if c.cfg.DoubtsDir != "" {
-		m.note = noteWrite(c.cfg.DoubtsDir, name, m.id)
+		m.note = noteWrite(c.cfg.DoubtsDir, m.id, noteText{Name: name, Box: box.String(), TokenHash: shortHash(c.cfg.Token)})
 	}
 	if m.note != nil {
 		m.givenUp = m.note.givenUp

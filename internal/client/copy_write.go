@@ -123,7 +123,7 @@ func (c *Client) write(ctx context.Context, name string, size int64, success int
 	}
 	order, earlier := c.boxes.beginWrite(name)
 	defer c.boxes.endWrite(name)
-	mark := c.newMark(name, earlier)
+	mark := c.newMark(name, order[0], earlier)
 	defer func() { mark.end(version != 0, errors.Is(err, ErrUnsure)) }()
 	for i, box := range order {
 		if i > 0 {

@@ -6,4 +6,8 @@
 
 **Cause.** Only a put or a deletion of the same name tells the ledger that [a marked write](../marked-writes.md) was given up.
 
-**Open.** A deploy could first have each of its bucket's unsettled writes refused. It has no test yet.
+**Fix.** `deploy`, `rollback`, `purge` and `rm --prefix` first have the ledger refuse each of the user's writes that is in doubt, by `Client.GiveUp`. If that fails, so does the command.
+
+**Test.** `TestAPutThatAProxyHoldsLandsAfterNoLaterCommandOfItsUser` in `internal/box`, and `TestOnlyThisNetworksWritesAreGivenUpAndNoneIsForgottenUnanswered` in `client`.
+
+**Cost.** A request and an entry for each write in doubt, once. A note now has its write's name in it.

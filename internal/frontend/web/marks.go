@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -16,6 +17,8 @@ const (
 	// headerWriteID is random, and the same in every try of one write. headerGivenUp lists those of earlier writes that the client has given up.
 	headerWriteID = "Tidewater-Write-Id"
 	headerGivenUp = "Tidewater-Given-Up"
+
+	giveUpPrefix = "-/give-up/"
 )
 
 // writeOnce is write for a PUT or DELETE that a proxy may have repeated. The ledger refuses every try but the first,
@@ -46,6 +49,31 @@ func (fe *Frontend) writeOnce(w http.ResponseWriter, r *http.Request, path strin
 		return object.Refuse(outcome.Refused, "an earlier try of this write of %s was refused, or its client has given it up, so it had no effect", mark.Name)
 	}
 	return refusal
+}
+
+// serveGiveUp answers once a marked write has taken effect, or never will. Its path means what it did at the write's own host name.
+func (fe *Frontend) serveGiveUp(w http.ResponseWriter, r *http.Request, path string) error {
+	if r.Method != http.MethodPost {
+		reply.WrongMethod(w, "POST")
+		return nil
+	}
+	r.Host = cmp.Or(r.URL.Query().Get("host"), r.Host)
+	mark, err := fe.markOf(r, strings.TrimPrefix(path, giveUpPrefix))
+	if err != nil {
+		return err
+	}
+	if mark == nil {
+		return object.Refuse(object.Malformed, "say which write to give up, by %s", headerWriteID)
+	}
+	ctx, _, err := fe.authenticatePublisher(r, mark.Name.Bucket())
+	if err != nil {
+		return err
+	}
+	if _, err := fe.cfg.Catalog.RefuseMarked(caller.Itself(ctx), mark, object.Conflict); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 // dependsOnTheLedger reports whether one try of a write may be refused for a reason, and another take effect. A write gets that far only with a token.

@@ -125,6 +125,8 @@ func (fe *Frontend) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = fe.serveRelease(w, r, path)
 	case strings.HasPrefix(path, uploadsPrefix):
 		err = fe.serveUploads(w, r, path)
+	case strings.HasPrefix(path, giveUpPrefix):
+		err = fe.serveGiveUp(w, r, path)
 	case strings.HasPrefix(path, purgePrefix):
 		err = fe.servePurge(w, r, path)
 	case strings.HasPrefix(path, "-/"):
