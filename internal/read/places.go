@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -22,6 +23,8 @@ const (
 	// When places run out, reads that have waited giveWayAfter for other boxes lose theirs. A newer read
 	// may need only a site-mate, and a thin uplink serves the newest first. It is time enough to find a cut.
 	giveWayAfter = 3 * time.Second
+	// A read that has no place looks through mostFallbacks choices for one that is on the box.
+	mostFallbacks = 64
 	// Each that waits for the ledger rests restPerWaiter for each of the others before it looks for news,
 	// so that a stream of entries wakes no more than 10,000 a second.
 	restPerWaiter = 100 * time.Microsecond
@@ -35,10 +38,12 @@ type places struct {
 	entered      admission.Read
 	hasEntered   bool
 	awaitsLedger bool
+	// isInReserve is set once its place is one that it need not give up.
+	isInReserve atomic.Bool
 }
 
 // enter passes the gate, unless a choice costs little more to serve than to refuse, or the read has a place already.
-func (s *seeker) enter(ctx context.Context, q *api.Query, c *choice) error {
+func (s *seeker) enter(ctx context.Context, q *api.Query, rec *object.Record, c *choice) error {
 	first, end := c.needs.Span.Chunks()
 	isCheap := s.isOnBox && (end-first <= 1 || q.Peek) && !c.later.needsOthers()
 	if isCheap || s.hasEntered && (s.isOnBox || s.entered.Miss != admission.Start{}) {
@@ -50,13 +55,41 @@ func (s *seeker) enter(ctx context.Context, q *api.Query, c *choice) error {
 	}
 	if !s.isOnBox {
 		read.Miss = admission.Start{Version: c.needs.Record.Version, Chunk: first}
+		read.Fallback = admission.FallbackOf(rec)
 	}
+	return s.pass(ctx, read)
+}
+
+func (s *seeker) pass(ctx context.Context, read admission.Read) error {
 	if err := s.Gate.Enter(ctx, read); err != nil {
 		return err
 	}
 	s.entered = read
 	s.hasEntered = true
 	return nil
+}
+
+// enterReserve is for a read of a version that has found no place, or has given its own up. It refuses one that nothing else could answer.
+func (s *seeker) enterReserve(ctx context.Context, q *api.Query, rec *object.Record) error {
+	if admission.FallbackOf(rec) == admission.None {
+		return s.Gate.Refuse(ctx)
+	}
+	s.Gate.Leave(s.entered)
+	s.entered = admission.Read{}
+	s.isInReserve.Store(true)
+	return s.pass(ctx, admission.Read{Miss: admission.Start{Version: rec.Version}, Fallback: s.findFallback(q, rec)})
+}
+
+// findFallback gives a long history the benefit of the doubt.
+func (s *seeker) findFallback(q *api.Query, rec *object.Record) admission.Fallback {
+	looked := 0
+	for c := range s.choices(*q, *rec) {
+		looked++
+		if looked > mostFallbacks || s.Locator.OnBox(c.needs.Record, c.needs.Span) {
+			return admission.OnBox
+		}
+	}
+	return admission.NotOnBox
 }
 
 // joinLedgersWaiters comes before each wait for the ledger.

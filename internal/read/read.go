@@ -178,15 +178,23 @@ func (r *Reader) try(ctx context.Context, q *api.Query, answer *api.Answer) erro
 			if !e.Fresh && e.Misses > 0 && choices.mayBeErased(&step.Record) {
 				return &setback{error: object.ErrTooFarBehind, lacksEntries: true, position: r.Catalog.Position()}
 			}
-			if missed, err := choices.answer(ctx, q, answer, &step, &e); !missed {
+			missed, err := choices.answer(ctx, q, answer, &step, &e)
+			if err == admission.ErrNoRoom {
+				err = choices.enterReserve(ctx, q, &step.Record)
+				missed = err == nil
+			}
+			if !missed {
 				return err
 			}
 		case version.Seek:
 			e.Sought = true
 			sought := time.Now()
-			err := r.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seekAfterScout(ctx, *q, step.Record) })
-			if admission.IsShed(err) {
-				return err
+			err := choices.within(ctx, began, step.Within, func(ctx context.Context) error { return choices.seekAfterScout(ctx, *q, step.Record) })
+			if err == admission.ErrNoRoom {
+				if refusal := choices.enterReserve(ctx, q, &step.Record); refusal != nil {
+					return refusal
+				}
+				e.Sought = false // the search was cut short
 			}
 			if err == nil {
 				e.Search = choices.result()
@@ -265,32 +273,32 @@ func isStall(err error) bool {
 
 // within calls a step off if it has not returned once the box has listened for so long, and the read has no time left: it gains
 // some if the uplink chokes meanwhile. Unlike a deadline, that spares the rest of an answer that has begun.
-// A step that has taken giveWayAfter is shed sooner, if its place is needed.
-func (r *Reader) within(ctx context.Context, began time.Time, limit time.Duration, step func(context.Context) error) error {
+// A step that has taken giveWayAfter ends sooner with admission.ErrNoRoom, if its place is needed.
+func (s *seeker) within(ctx context.Context, began time.Time, limit time.Duration, step func(context.Context) error) error {
 	stepping, callOff := context.WithCancelCause(ctx)
 	stepBegan := time.Now()
 	var isOver, gaveWay atomic.Bool // isOver is set by the step's return or its being called off, whichever is first
 	var check func()
 	check = func() {
-		left := limit - r.Clock.Since(stepBegan)
+		left := limit - s.Clock.Since(stepBegan)
 		if left <= 0 {
-			left = r.timing(began).TimeLeft()
+			left = s.timing(began).TimeLeft()
 		}
-		gaveWay.Store(left > 0 && r.Gate.NeedsPlaces())
+		gaveWay.Store(left > 0 && !s.isInReserve.Load() && s.Gate.NeedsPlaces())
 		if left > 0 && !gaveWay.Load() && !isOver.Load() {
-			r.Clock.AfterFunc(min(left, overtimeCheck), check)
+			s.Clock.AfterFunc(min(left, overtimeCheck), check)
 		} else if isOver.CompareAndSwap(false, true) {
 			callOff(errOverdue)
 		}
 	}
-	stop := r.Clock.AfterFunc(min(limit, giveWayAfter), check)
+	stop := s.Clock.AfterFunc(min(limit, giveWayAfter), check)
 	err := step(stepping)
 	stop()
 	switch {
 	case isOver.CompareAndSwap(false, true):
 		return err
 	case gaveWay.Load():
-		return r.Gate.Refuse(ctx)
+		return admission.ErrNoRoom
 	}
 	return errOverdue
 }

@@ -26,7 +26,7 @@ func (s *seeker) serve(ctx context.Context, q *api.Query, a *api.Answer, c *choi
 	a.Span = c.span
 	a.Source = api.FromBox
 	s.isOnBox = !c.decoded && !c.found && s.Locator.OnBox(c.needs.Record, c.needs.Span)
-	if err := s.enter(ctx, q, c); err != nil {
+	if err := s.enter(ctx, q, &a.Record, c); err != nil {
 		return err
 	}
 	if c.later.needsOthers() {

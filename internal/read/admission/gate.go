@@ -40,7 +40,8 @@ type Clock interface {
 type Read struct {
 	Bytes int64
 	// Miss is zero if the box has the bytes.
-	Miss Start
+	Miss     Start
+	Fallback Fallback
 }
 
 // ReadOf is the Read of a span of a version's plain bytes. It reports false if that is not sure to
@@ -55,6 +56,7 @@ func ReadOf(rec *object.Record, span object.Span, isOnBox func(*object.Record, o
 		return read, end-first > 1
 	}
 	read.Miss = Start{Version: rec.Version, Chunk: first}
+	read.Fallback = FallbackOf(rec)
 	return read, true
 }
 
@@ -73,6 +75,7 @@ type Gate struct {
 	// places has the number of reads that await each start, and misses is their sum.
 	places  map[Start]int
 	misses  int
+	reserve reserve
 	lines   [kinds]line
 	pace    pace
 	offered rate
@@ -112,7 +115,7 @@ func (g *Gate) Shed() int64 { return g.shed.Load() }
 func (g *Gate) Screen(ctx context.Context, read Read) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.isTrickleLocked() || !g.isShutLocked(ctx, g.kindLocked(read)) {
+	if g.isTrickleLocked() || !g.isShutLocked(ctx, g.kindLocked(read)) || g.mayTryReserveLocked(read) {
 		return nil
 	}
 	g.noteOfferedLocked(read) // Enter counts the rest
@@ -120,6 +123,7 @@ func (g *Gate) Screen(ctx context.Context, read Read) error {
 }
 
 // Enter waits for a read's turn, and for its place if it is a miss. Unless that fails, the caller must Leave.
+// A miss whose fallback is Possible gets ErrNoRoom in place of a refusal.
 func (g *Gate) Enter(ctx context.Context, read Read) error {
 	g.mu.Lock()
 	g.noteOfferedLocked(read)
@@ -133,46 +137,50 @@ func (g *Gate) Resume(ctx context.Context) error {
 }
 
 func (g *Gate) enterAndUnlock(ctx context.Context, read Read) error {
-	if g.isTrickleLocked() && g.takePlaceAmongLocked(read.Miss, maxPlaces) {
+	if g.isReserveShutLocked(read) {
+		g.mu.Unlock()
+		return g.Refuse(ctx)
+	}
+	if g.isTrickleLocked() && g.takePlaceAmongLocked(read, maxPlaces) {
 		g.mu.Unlock()
 		return nil
 	}
 	kind := g.kindLocked(read)
 	if g.isShutLocked(ctx, kind) {
 		g.mu.Unlock()
-		return g.Refuse(ctx)
+		return g.turnAway(ctx, read)
 	}
 	countUntilSent(ctx)
-	if g.takeTurnLocked(kind, read.Miss) {
+	if g.takeTurnLocked(kind, read) {
 		g.mu.Unlock()
 		return nil
 	}
-	w := g.joinLocked(kind, newWaiter(read.Miss))
+	w := g.joinLocked(kind, newWaiter(read))
 	g.mu.Unlock()
-	return g.await(ctx, w, kind)
+	return g.await(ctx, w)
 }
 
 // await ends a wait in line. A read whose client has left is not begun.
-func (g *Gate) await(ctx context.Context, w *waiter, k kind) error {
+func (g *Gate) await(ctx context.Context, w *waiter) error {
 	isAdmitted := false
 	select {
 	case isAdmitted = <-w.verdict:
 		if !isAdmitted {
-			return g.Refuse(ctx)
+			return g.turnAway(ctx, w.read)
 		}
 		if time.Since(w.since) < mayHaveLeft || ctx.Value(Left{}) != true {
 			return nil
 		}
 	case <-ctx.Done():
 		g.mu.Lock()
-		if at := slices.Index(g.lines[k].waiting, w); at >= 0 {
-			g.lines[k].remove(at).verdict <- false
+		if at := slices.Index(w.line.waiting, w); at >= 0 {
+			w.line.remove(at).verdict <- false
 		}
 		g.mu.Unlock()
 		isAdmitted = <-w.verdict
 	}
 	if isAdmitted {
-		g.Leave(Read{Miss: w.start})
+		g.Leave(w.read)
 	}
 	return errCalledOff
 }
@@ -181,6 +189,8 @@ func (g *Gate) await(ctx context.Context, w *waiter, k kind) error {
 func (g *Gate) isShutLocked(ctx context.Context, k kind) bool {
 	l := &g.lines[k]
 	switch {
+	case g.awaitsReserveLocked(k):
+		return len(l.waiting) >= longestLine
 	case !g.Shedding() && len(l.waiting) < longestLine:
 		return (k == longHit || k == longMiss) && ctx.Value(PortIsFull{}) == true && unreadOf(ctx) > lateAtFullPort
 	case l.isFullInOverload(leastTurns[k]):

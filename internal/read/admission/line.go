@@ -38,13 +38,14 @@ type line struct {
 
 type waiter struct {
 	since   time.Time
-	start   Start
+	read    Read
+	line    *line
 	verdict chan bool // gets one, as the waiter is taken off the line
 	// later, if set, is called in its place.
 	later func(waited time.Duration)
 }
 
-func newWaiter(start Start) *waiter { return &waiter{start: start, verdict: make(chan bool, 1)} }
+func newWaiter(read Read) *waiter { return &waiter{read: read, verdict: make(chan bool, 1)} }
 
 func (w *waiter) admit() {
 	if w.later != nil {
@@ -59,16 +60,20 @@ func (l *line) isFullInOverload(turns int) bool {
 }
 
 func (g *Gate) joinLocked(k kind, w *waiter) *waiter {
-	l := &g.lines[k]
 	w.since = time.Now()
+	g.lines[k].add(w)
+	g.beginRoundsLocked()
+	return w
+}
+
+func (l *line) add(w *waiter) {
 	if len(l.waiting) == 0 {
 		l.began = w.since
 		l.longest = 0
 	}
+	w.line = l
 	l.waiting = append(l.waiting, w)
 	l.longest = max(l.longest, len(l.waiting))
-	g.beginRoundsLocked()
-	return w
 }
 
 // serveLocked gives a line its turns of a new round. An old line is served newest first, since in order all would be late.
@@ -83,8 +88,12 @@ func (g *Gate) serveLocked(k kind) {
 		if isOld && (k != request || l.served%turnsPerPass == 0) {
 			at = len(l.waiting) - 1
 		}
-		if !g.takePlaceLocked(l.waiting[at].start) {
-			break
+		if read := l.waiting[at].read; !g.takePlaceLocked(read) {
+			if k >= smallMiss {
+				break
+			}
+			g.lines[kindBySize(smallMiss, read)].add(l.remove(at)) // or the hits would wait behind it
+			continue
 		}
 		l.used++
 		l.served++
@@ -108,6 +117,12 @@ func (l *line) remove(at int) *waiter {
 func (g *Gate) refuseLateLocked(k kind) {
 	l := &g.lines[k]
 	if len(l.waiting) == 0 || g.Clock.Since(l.began) < shortWait {
+		return
+	}
+	if g.awaitsReserveLocked(k) {
+		for len(l.waiting) > 0 && g.Clock.Since(l.waiting[0].since) >= longestReserveWait {
+			l.remove(0).verdict <- false
+		}
 		return
 	}
 	inTime := max(leastOverload, l.pace.perSecond(time.Now(), paceMemory)*longestWait.Seconds())

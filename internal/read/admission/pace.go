@@ -16,11 +16,12 @@ const (
 	smallMiss
 	miss
 	longMiss
+	reserved // a miss of any size that is to have a place in the reserve
 	kinds
 )
 
 // leastTurns are each kind's in a round, however long rounds take. Each comes to about a millisecond of a core.
-var leastTurns = [kinds]int{request: 32, smallHit: 16, hit: 4, longHit: 1, smallMiss: 2, miss: 1, longMiss: 1}
+var leastTurns = [kinds]int{request: 32, smallHit: 16, hit: 4, longHit: 1, smallMiss: 2, miss: 1, longMiss: 1, reserved: 1}
 
 const (
 	// While rounds are quick they have mostScale times as many turns. That spares a busy box most of its rounds.

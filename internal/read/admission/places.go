@@ -30,14 +30,18 @@ type Start struct {
 	Chunk   int
 }
 
-// takePlaceLocked reports false if a start needs a place, and none is free at the present pace.
-func (g *Gate) takePlaceLocked(start Start) bool {
-	return start == Start{} || g.takePlaceAmongLocked(start, g.pace.places(g.Shedding() && !g.isShortOfPlaces))
+// takePlaceLocked reports false if a read needs a place, and none is free at the present pace.
+func (g *Gate) takePlaceLocked(read Read) bool {
+	return read.Miss == Start{} || g.takePlaceAmongLocked(read, g.pace.places(g.Shedding() && !g.isShortOfPlaces))
 }
 
-func (g *Gate) takePlaceAmongLocked(start Start, starts int) bool {
+func (g *Gate) takePlaceAmongLocked(read Read, starts int) bool {
+	start := read.Miss
 	if start == (Start{}) {
 		return true
+	}
+	if read.isForReserve() {
+		return g.reserve.take(starts)
 	}
 	if g.places == nil {
 		g.places = map[Start]int{}
@@ -57,6 +61,10 @@ func (g *Gate) Leave(read Read) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if read.isForReserve() {
+		g.reserve.taken--
+		return
+	}
 	g.misses--
 	g.places[read.Miss]--
 	if g.places[read.Miss] == 0 {

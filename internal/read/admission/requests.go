@@ -8,11 +8,11 @@ import "time"
 // TakeUp comes before any work on a client's request. It returns how long the request waited for its turn.
 func (g *Gate) TakeUp() (waited time.Duration) {
 	g.mu.Lock()
-	if g.takeTurnLocked(request, Start{}) {
+	if g.takeTurnLocked(request, Read{}) {
 		g.mu.Unlock()
 		return 0
 	}
-	w := g.joinLocked(request, newWaiter(Start{}))
+	w := g.joinLocked(request, newWaiter(Read{}))
 	g.mu.Unlock()
 	<-w.verdict
 	return time.Since(w.since)
@@ -22,7 +22,7 @@ func (g *Gate) TakeUp() (waited time.Duration) {
 func (g *Gate) TakeUpOrQueue(later func(waited time.Duration)) (isNow bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.takeTurnLocked(request, Start{}) {
+	if g.takeTurnLocked(request, Read{}) {
 		return true
 	}
 	g.joinLocked(request, &waiter{later: later})

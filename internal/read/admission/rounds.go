@@ -19,27 +19,33 @@ const (
 	placePause = 2 * time.Millisecond
 )
 
-// kindLocked counts a miss as a hit if its start is on its way already, unless it must wait for room,
-// since the hits would then wait behind it.
+// kindLocked counts a miss as a hit if its start is on its way already, unless it must wait for a place.
 func (g *Gate) kindLocked(read Read) kind {
-	bySize := [...]kind{smallHit, hit, longHit}
-	if read.Miss != (Start{}) && (g.places[read.Miss] == 0 || g.misses >= g.placesLocked()-joiningRoom) {
-		bySize = [...]kind{smallMiss, miss, longMiss}
+	switch {
+	case read.isForReserve():
+		return reserved
+	case read.Miss != (Start{}) && (g.places[read.Miss] == 0 || g.misses >= g.placesLocked()-joiningRoom):
+		return kindBySize(smallMiss, read)
 	}
+	return kindBySize(smallHit, read)
+}
+
+// kindBySize chooses among the three kinds that begin with smallest.
+func kindBySize(smallest kind, read Read) kind {
 	switch {
 	case read.Bytes > longBytes:
-		return bySize[2]
+		return smallest + 2
 	case read.Bytes > object.ChunkBytes:
-		return bySize[1]
+		return smallest + 1
 	}
-	return bySize[0]
+	return smallest
 }
 
 // takeTurnLocked reports whether work can begin at once.
-func (g *Gate) takeTurnLocked(k kind, start Start) bool {
+func (g *Gate) takeTurnLocked(k kind, read Read) bool {
 	l := &g.lines[k]
 	turns := g.pace.turns(k)
-	if len(l.waiting) > 0 || l.used >= turns || !g.takePlaceLocked(start) {
+	if len(l.waiting) > 0 || l.used >= turns || !g.takePlaceLocked(read) {
 		return false
 	}
 	l.used++

@@ -17,7 +17,6 @@ import (
 	"harborline.example/tidewater/internal/read/version"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/buffer"
-	"harborline.example/tidewater/internal/sys/knownbug"
 	"harborline.example/tidewater/internal/sys/sleep"
 )
 
@@ -324,25 +323,80 @@ func TestReadsThatHaveWaitedLongGiveTheirPlacesUpToOneThatASiteMateCanAnswer(t *
 	})
 }
 
-func TestKnownIssueACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed(t *testing.T) {
-	var symptom error
+func TestACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed(t *testing.T) {
+	const crowd = 9000
+	for name, c := range map[string]struct {
+		// holder has the older version of the riders' name, and crowdReads is the crowd's name.
+		holder     roster.Box
+		crowdReads object.Name
+		// Each asks from so long after the cut.
+		ridersAt, crowdAt time.Duration
+	}{
+		"behind a crowd":              {holder: "b0", crowdReads: "b/far", ridersAt: 100 * time.Millisecond},
+		"ahead of a crowd":            {holder: "b0", crowdReads: "b/far", crowdAt: 100 * time.Millisecond},
+		"at a site-mate":              {holder: "b1", crowdReads: "b/far", ridersAt: 100 * time.Millisecond},
+		"behind a rewritten name's":   {holder: "b0", crowdReads: "b/rewritten", ridersAt: 100 * time.Millisecond},
+		"in a crowd of the same name": {holder: "b0", crowdReads: "b/board", ridersAt: 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, line(2, 2), func(r *rig) {
+				r.publish("b/far", kb, "a0")
+				r.publish("b/rewritten", kb, "a0")
+				r.publish("b/rewritten", kb, "a0")
+				old := r.publish("b/board", kb, c.holder)
+				r.publish("b/board", kb, "a0")
+				r.world.IsolateSites("b")
+				var reading sync.WaitGroup
+				var failed atomic.Int64
+				readBoard := func() {
+					if o := r.try("b0", api.Query{Name: old.Name}); o.err != nil || o.Record.Version != old.Version || o.wait > version.VisibleIn {
+						failed.Add(1)
+					}
+				}
+				for i := range 10 {
+					reading.Go(func() {
+						time.Sleep(c.ridersAt + time.Duration(i)*400*time.Millisecond)
+						readBoard()
+					})
+				}
+				time.Sleep(c.crowdAt)
+				for range crowd {
+					if c.crowdReads == old.Name {
+						reading.Go(readBoard)
+					} else {
+						reading.Go(func() { r.try("b0", api.Query{Name: c.crowdReads}) })
+					}
+				}
+				reading.Wait()
+				if failed.Load() > 0 {
+					t.Errorf("%d reads did not get the older version in time", failed.Load())
+				}
+			})
+		})
+	}
+}
+
+func TestAReadWhoseOlderVersionIsOnTheBoxIsNotRefusedWhenItGivesItsPlaceUp(t *testing.T) {
 	scenario(t, line(2, 1), func(r *rig) {
 		far := r.publish("b/far", kb, "a0")
 		old := r.publish("b/board", kb, "b0")
-		r.publish("b/board", kb, "a0")
-		r.world.IsolateSites("b")
+		newest := r.publish("b/board", kb, "a0")
+		r.fillDisk("b0")
+		reader := r.boxes["b0"].Reader
+		for _, withheld := range []object.Version{far.Version, newest.Version} {
+			reader.Fetcher = &choosyFetcher{silentFetcher: silentFetcher{Fetcher: reader.Fetcher}, far: withheld}
+		}
+		riders, leave := context.WithCancel(r.t.Context())
 		var reading sync.WaitGroup
-		for range 9000 {
-			reading.Go(func() { r.try("b0", api.Query{Name: far.Name}) })
+		reading.Go(func() {
+			for sleep.For(riders, time.Millisecond/2) {
+				reading.Go(func() { _, _ = reader.Open(riders, api.Query{Name: far.Name}) })
+			}
+		})
+		if o := r.try("b0", api.Query{Name: old.Name}); o.err != nil || o.Record.Version != old.Version || o.wait > version.VisibleIn {
+			t.Errorf("after %v the read got version %d: %v", o.wait, o.Record.Version, o.err)
 		}
-		time.Sleep(100 * time.Millisecond)
-		switch o := r.try("b0", api.Query{Name: old.Name}); {
-		case admission.IsShed(o.err):
-			symptom = o.err
-		case o.err != nil || o.Record.Version != old.Version:
-			t.Errorf("the read got version %d: %v", o.Record.Version, o.err)
-		}
+		leave()
 		reading.Wait()
 	})
-	knownbug.Expect(t, "full-places-refuse-an-old-version-that-is-on-the-box", symptom)
 }
