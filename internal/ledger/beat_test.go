@@ -11,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/peer"
+	"harborline.example/tidewater/internal/transport/peer/wire"
 )
 
 // pollsIn counts the polls that are sent in some time, while every box has a reader of a missing name
@@ -46,6 +47,36 @@ func TestWithEveryVoterDeadBoxesPollNoMoreThanWithALeader(t *testing.T) {
 			if polls > led {
 				n.Error("the leader's loss made more work")
 			}
+		}
+	})
+}
+
+func TestWhileABeatThatWasAskedForIsLateABoxAsksItsParentForNoOther(t *testing.T) {
+	simulate(t, shape{sites: 9, boxes: 4, trusted: onlyVotersTrusted}, func(n *network) {
+		time.Sleep(settled)
+		n.require(n.at(n.status().Leader).confirm(time.Second))
+		time.Sleep(100 * time.Millisecond)
+		n.kill(n.status().Voters...)
+		lateAt := time.Now().Add(time.Second)
+		var challenges atomic.Int64
+		n.SetFilter(func(_, _ roster.Box, m peer.Message) bool {
+			if m.Kind == peer.KindLedgerPoll && time.Now().After(lateAt) {
+				poll, _ := wire.Question[fields](m)
+				challenges.Add(int64(min(1, len(poll[challengeKey]))))
+			}
+			return true
+		})
+		var askers sync.WaitGroup
+		for range 30 {
+			for _, box := range n.alive() {
+				askers.Go(func() { _ = n.at(box).confirm(1500 * time.Millisecond) }) // only the asking matters
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		askers.Wait()
+		// Each may still take its earlier rounds to a backup parent, once.
+		if boxes := int64(len(n.alive())); challenges.Load() > boxes {
+			n.Errorf("%d boxes sent %d challenges that nobody could answer", boxes, challenges.Load())
 		}
 	})
 }
