@@ -38,12 +38,14 @@ func (c Command) orderKey() string {
 	return "ordered/" + strconv.FormatUint(roster.Score(c.Key+string(c.Member.Box), 0)%orderSlots, 10)
 }
 
-// WouldTurnBack reports whether a request that has no Result would be turned back now.
+// WouldTurnBack reports whether a request that has no Result would be turned back now. The repeat of a marked write
+// is refused before its fence is tested, and so gets its first answer, though the first try is newer than that fence.
 func (c *Catalog) WouldTurnBack(request Command) (isTurnedBack bool) {
 	c.store.View(func(v *tables.View) {
 		view := fenceViewOf(v)
 		view.replaced = replacedBy(v, &request)
-		isTurnedBack = v.Get(results, resultKey(request.Until, request.Request())) == nil && !view.admits(&request)
+		hasResult := v.Get(results, resultKey(request.Until, request.Request())) != nil
+		isTurnedBack = !hasResult && !hasSettledMark(v, &request) && !view.admits(&request)
 	})
 	return isTurnedBack
 }

@@ -16,7 +16,11 @@ func (c *Catalog) OutcomeOf(write object.ReceiptID) (outcome object.WriteOutcome
 
 // isSettledMark reports whether another try of a marked write has had its outcome, or its client has given it up.
 func (s *step) isSettledMark(c *Command) bool {
-	return s.Format >= Format7 && c.Mark != nil && s.Get(receipts, receiptKey(c.Mark.ID)) != nil
+	return s.Format >= Format7 && hasSettledMark(&s.View, c)
+}
+
+func hasSettledMark(v *tables.View, c *Command) bool {
+	return c.Mark != nil && v.Get(receipts, receiptKey(c.Mark.ID)) != nil
 }
 
 // settleMark follows a request's outcome. The refusal of the write itself settles nothing, since its box may yet
