@@ -36,6 +36,7 @@ func TestARollingRestartUnderLoadFailsNoReadAndLosesNoPublish(t *testing.T) {
 }
 
 // No publish is tried twice, unless its box refused the connection, or was the one to be killed.
+// A try that a kill cut short may yet commit. It then comes before its retry, which the docs allow one 503.
 func TestRestartingEachBoxInTurnFailsOnlyThePublishesAtABoxThatIsKilled(t *testing.T) {
 	for _, isKilled := range []bool{false, true} {
 		t.Run(fmt.Sprint("killed=", isKilled), func(t *testing.T) {
@@ -68,13 +69,24 @@ func TestRestartingEachBoxInTurnFailsOnlyThePublishesAtABoxThatIsKilled(t *testi
 func publishOnceEach(ctx context.Context, t *testing.T, b *harness.Box, kills *atomic.Int32) {
 	var slowest time.Duration
 	published := 0
+	isInDoubt := false // whether a kill has cut a try of this name short
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
 		name := fmt.Sprint("boards/", b.Name, "/", published)
 		killsBefore := kills.Load()
 		began := time.Now()
 		answer := b.Put(name, []byte(name))
 		wasKilled := killsBefore%2 == 1 || kills.Load() != killsBefore
-		if wasKilled || errors.Is(answer.Err, syscall.ECONNREFUSED) {
+		if errors.Is(answer.Err, syscall.ECONNREFUSED) {
+			continue
+		}
+		if wasKilled {
+			isInDoubt = true
+			continue
+		}
+		isOvertaken := isInDoubt && isOvertakenByItself(b, name, answer)
+		isInDoubt = false
+		if isOvertaken {
+			t.Logf("the retry of %s was overtaken by its first try", name)
 			continue
 		}
 		if err := answer.Has(http.StatusCreated); err != nil {
@@ -87,6 +99,15 @@ func publishOnceEach(ctx context.Context, t *testing.T, b *harness.Box, kills *a
 	if published == 0 {
 		t.Errorf("%s took no publish", b.Name)
 	}
+}
+
+// isOvertakenByItself reports whether a put was refused for another change, and its name now has the put's own bytes.
+func isOvertakenByItself(b *harness.Box, name string, answer harness.Answer) bool {
+	if answer.Status != http.StatusServiceUnavailable || !bytes.Contains(answer.Body, []byte("another change came first")) {
+		return false
+	}
+	now := b.Get(name)
+	return now.Status == http.StatusOK && string(now.Body) == name
 }
 
 func TestABoxThatIsToldToStopFinishesAnUploadAndADownload(t *testing.T) {
