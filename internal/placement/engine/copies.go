@@ -28,13 +28,20 @@ func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, hashes o
 	worth, ok := e.table.Wants(piece, object.Only(chunk), uplink)
 	if !ok || !e.putLocked(rec, chunk, data, hashes, worth) {
 		e.table.Missed(piece, object.Only(chunk))
+		e.rememberLocked(&rec, data)
 		return
 	}
+	e.noteCloneLocked(&rec, chunk)
+}
+
+// noteCloneLocked follows the storing of a chunk that the clone rule wanted.
+func (e *Engine) noteCloneLocked(rec *object.Record, chunk int) {
+	piece := rec.PieceOf(chunk)
 	c := e.syncLocked(piece)
 	switch first := c.Held == object.Only(chunk); {
 	case first && c.Prefetched:
 		e.decide(placement.Ahead, rec.Version, rec.Name, "the wait that it is likely to save is worth the bytes that it may waste")
-	case first && piece.Index == 0 && uplink:
+	case first && piece.Index == 0 && c.ForSite:
 		e.stats.Clones++
 		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from another site, and it is worth its room")
 	case first && piece.Index == 0:

@@ -19,6 +19,7 @@ type countingCache struct {
 }
 
 func (c countingCache) Freed() int64                      { return 0 }
+func (c countingCache) ForgetRecent()                     {}
 func (c countingCache) GiveBack(int64)                    {}
 func (c countingCache) Held(object.Piece) object.ChunkSet { return 0 }
 

@@ -19,6 +19,7 @@ func (e *Engine) MayHaveMissedErasures() { signal(e.missedErasures) }
 // been missed. Anyone who has the disk could read them otherwise.
 func (e *Engine) dropErased(ctx context.Context) {
 	for {
+		e.Cache.ForgetRecent()
 		pieces := e.Cache.Pieces(0)
 		for _, piece := range pieces {
 			if ctx.Err() == nil && e.hasLeftTheCatalogue(piece.Version) {

@@ -13,6 +13,7 @@ func (e *Engine) Lease(rec object.Record, piece int) {
 	defer e.mu.Unlock()
 	facts := func() placement.Facts { return e.facts(rec, piece) }
 	e.table.Lease(object.Piece{Version: rec.Version, Index: piece}, facts, e.now())
+	e.reconsiderLocked(&rec)
 }
 
 // LeaseAllCopies keeps what is on the disk until the first survey has ended.

@@ -112,6 +112,7 @@ func (e *Engine) prefetch(rec object.Record, p placement.Prefetch, soon bool) {
 	e.table.List(f, e.now())
 	if f.Lead {
 		e.stats.Prefetches++
+		e.reconsiderLocked(&rec)
 	}
 	e.mu.Unlock()
 	if !f.Lead { // the site has changed since the table last heard

@@ -91,6 +91,19 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 			t.account.waited(t.trip(e).Delay)
 		}
 	}
+	return t.wants(e)
+}
+
+// StillWants is Wants for bytes that the box has had in memory since they passed through, so that none have moved.
+func (t *Table) StillWants(p object.Piece) (Worth, bool) {
+	e := t.find(p)
+	if e == nil {
+		return 0, false
+	}
+	return t.wants(e)
+}
+
+func (t *Table) wants(e *entry) (Worth, bool) {
 	e.awaited = false
 	worth, a := t.appraise(e)
 	return worth, e.lead || t.isExpected(e) || e.unread != 0 || a.reads >= leastSpareReads && worth >= rentMargin*t.rent

@@ -162,6 +162,12 @@ func (t *Table) Reads() int64 { return int64(t.counted) }
 // Knows reports whether a piece has an entry.
 func (t *Table) Knows(p object.Piece) bool { return t.find(p) != nil }
 
+// Holds reports whether any of a piece is on the disk.
+func (t *Table) Holds(p object.Piece) bool {
+	e := t.find(p)
+	return e != nil && e.held != 0
+}
+
 // find's result is good until an entry is added or forgotten.
 func (t *Table) find(p object.Piece) *entry {
 	if place, ok := t.places[p.Key()]; ok {

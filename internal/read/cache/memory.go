@@ -29,10 +29,11 @@ type chunkKey = pack.Key
 
 func keyOf(v object.Version, chunk int) chunkKey { return chunkKey{Version: v, Chunk: chunk} }
 
-// memory keeps verified chunks that are read often, to spare their reads the disk and the check.
-// All of them are also on the disk, so they need no place in its budget.
+// memory keeps verified chunks, to spare their reads the disk and the check, or another box. They need no place in the disk's budget.
 type memory struct {
 	ticks atomic.Uint32
+	// A chunk leaves when it has gone unread for lifeTicks.
+	lifeTicks uint32
 
 	mu           sync.Mutex
 	chunks       *simplelru.LRU[chunkKey, *remembered]
@@ -51,8 +52,8 @@ type remembered struct {
 	ofFloor, awaitsRecheck bool
 }
 
-func newMemory() *memory {
-	m := &memory{limit: leastMemoryBytes}
+func newMemory(limit int64, lifeTicks uint32) *memory {
+	m := &memory{limit: limit, lifeTicks: lifeTicks}
 	// This fails only for a size that is not positive.
 	m.chunks, _ = simplelru.NewLRU(math.MaxInt, m.evicted)
 	return m
@@ -63,20 +64,34 @@ func (m *memory) evicted(_ chunkKey, r *remembered) {
 	r.chunk.Release()
 }
 
-// LimitMemory lets chunks that are read often take so many bytes. Call it before the first read.
+// LimitMemory lets chunks that are read often take so many bytes, and recent ones a share more. Call it before the first read.
 func (c *Cache) LimitMemory(bytes int64) {
 	bytes = max(bytes, leastMemoryBytes)
 	c.checksums.limitFor(bytes)
-	c.memory.mu.Lock()
-	defer c.memory.mu.Unlock()
-	c.memory.limit = bytes
+	c.memory.setLimit(bytes)
+	c.recent.setLimit(min(bytes/hotBytesPerRecent, maxRecentBytes))
+}
+
+func (m *memory) setLimit(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.limit = bytes
 }
 
 // MemoryBytes is how many they take now.
-func (c *Cache) MemoryBytes() int64 {
-	c.memory.mu.Lock()
-	defer c.memory.mu.Unlock()
-	return c.memory.bytes
+func (c *Cache) MemoryBytes() int64 { return c.memory.size() + c.recent.size() }
+
+func (m *memory) size() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bytes
+}
+
+func (m *memory) has(rec *object.Record, index int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, ok := m.chunks.Peek(keyOf(rec.Version, index))
+	return ok && r.root == rec.Root
 }
 
 // chunk finds a chunk, and gives the caller a reference.
@@ -126,7 +141,7 @@ func (m *memory) forget(key chunkKey) {
 	m.chunks.Remove(key)
 }
 
-// tick moves time on, and lets go of the chunks that are no longer hot.
+// tick moves time on, and lets go of the chunks that have gone unread for too long.
 func (m *memory) tick() {
 	m.ticks.Add(1)
 	for m.expireOldest() {
@@ -137,5 +152,5 @@ func (m *memory) expireOldest() (expired bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	key, r, ok := m.chunks.GetOldest()
-	return ok && m.ticks.Load()-r.readAt > hotTicks && m.chunks.Remove(key)
+	return ok && m.ticks.Load()-r.readAt > m.lifeTicks && m.chunks.Remove(key)
 }

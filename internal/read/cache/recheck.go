@@ -34,6 +34,7 @@ func (c *Cache) tend(ctx context.Context) {
 
 func (c *Cache) tick(ctx context.Context) {
 	c.memory.tick()
+	c.recent.tick()
 	for made := 0; ctx.Err() == nil; made++ {
 		r, ok := c.memory.nextRecheck(made < promptRechecks)
 		if !ok {
