@@ -31,16 +31,17 @@ func (s *sentence) pass(now time.Time) {
 
 func (s *sentence) isServed(now time.Time) bool { return now.Sub(s.changedAt) >= s.length }
 
-// A FarRecord says whether a peer in another site is slow. It touches no clock, and needs its
-// owner's lock. The zero value is ready.
+// A FarRecord says whether a peer in another site is slow. It needs its owner's lock, but for Slow.
+// The zero value is ready.
 type FarRecord struct {
 	sentence
 	lateInRow           int
 	lateAt, straggledAt time.Time
+	slowUntil           Instant
 }
 
 // Slow reports whether to pass the peer over. That ends by itself: its next answers are its trial.
-func (f *FarRecord) Slow(now time.Time) bool { return !f.isServed(now) }
+func (f *FarRecord) Slow() bool { return f.slowUntil.IsAhead() }
 
 // Late notes an answer that took too long. promptAt is when the peer last gave one in time, and
 // othersPromptAt is when another far box did: unless that was meanwhile, the delay may be this
@@ -69,7 +70,8 @@ func (f *FarRecord) Straggled(now time.Time) {
 
 func (f *FarRecord) condemn(now time.Time) {
 	f.lateInRow = 0
-	if !f.Slow(now) {
+	if f.isServed(now) {
 		f.pass(now)
+		f.slowUntil.Store(now.Add(f.length))
 	}
 }

@@ -214,6 +214,9 @@ func (r *Record) Suspect() bool {
 	return d != nil && (d.detector == nil || d.detector.Since(d.since) >= d.detector.Timeout(d.path))
 }
 
+// Slow reports whether the peer's trial, or its record as a far box, says to pass it over.
+func (r *Record) Slow() bool { return r.Trial.Upheld() || r.Far.Slow() }
+
 // An Instant is a time that can be shared without a lock, and keeps its monotonic reading.
 type Instant struct{ sinceEpoch atomic.Int64 }
 
@@ -222,6 +225,18 @@ var epoch = time.Now()
 
 // Store sets the time.
 func (i *Instant) Store(t time.Time) { i.sinceEpoch.Store(int64(t.Sub(epoch))) }
+
+// Clear makes it the zero time.
+func (i *Instant) Clear() { i.sinceEpoch.Store(0) }
+
+// IsZero is cheaper than Load's.
+func (i *Instant) IsZero() bool { return i.sinceEpoch.Load() == 0 }
+
+// IsAhead reports whether the time has yet to come. It reads no clock if none was stored.
+func (i *Instant) IsAhead() bool {
+	d := time.Duration(i.sinceEpoch.Load())
+	return d != 0 && d > time.Since(epoch)
+}
 
 // Load is the time that was stored, or zero.
 func (i *Instant) Load() time.Time {

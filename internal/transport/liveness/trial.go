@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"sync/atomic"
 	"time"
 )
 
@@ -78,24 +79,23 @@ func ControlDelay(delay, peak time.Duration) time.Duration {
 	return max(delay, peak*peakFactor/outlierFactor)
 }
 
-// A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock. The zero
-// value is ready.
+// A Trial weighs the probes of one peer. It touches no clock, and needs its owner's lock, but for
+// Outlier and Upheld. The zero value is ready.
 type Trial struct {
-	score     int
-	lateInRow int
-	outlier   bool
-	upheld    bool
+	score           int
+	lateInRow       int
+	outlier, upheld atomic.Bool
 	sentence
 }
 
 // Outlier reports whether the peer has been found slow, and not yet cleared.
-func (t *Trial) Outlier() bool { return t.outlier }
+func (t *Trial) Outlier() bool { return t.outlier.Load() }
 
 // Upheld reports whether the peer is an outlier, and has gone on being late since the verdict.
-func (t *Trial) Upheld() bool { return t.upheld }
+func (t *Trial) Upheld() bool { return t.upheld.Load() }
 
 // Over reports whether the peer needs no more probes.
-func (t *Trial) Over() bool { return t.score == 0 && !t.outlier }
+func (t *Trial) Over() bool { return t.score == 0 && !t.Outlier() }
 
 // A Probe is one measurement of a peer that is on trial.
 type Probe struct {
@@ -135,18 +135,18 @@ func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
 	case !p.Late:
 		t.score = max(0, t.score-weight)
 		t.lateInRow = 0
-	case t.outlier:
+	case t.Outlier():
 		t.score = min(highestScore, t.score+2*weight)
 		t.lateInRow++
-		t.upheld = t.upheld || t.lateInRow >= upholdingProbes
+		t.upheld.Store(t.Upheld() || t.lateInRow >= upholdingProbes)
 	default:
 		t.score += weight
 	}
-	isGuilty := !t.outlier && t.score >= guiltyScore
+	isGuilty := !t.Outlier() && t.score >= guiltyScore
 	switch {
 	case isGuilty && mayCondemn:
 		t.pass(now)
-		t.outlier = true
+		t.outlier.Store(true)
 	case isGuilty, t.score == 0 && t.isServed(now):
 		t.Drop(now)
 	}
@@ -154,11 +154,11 @@ func (t *Trial) Weigh(p Probe, mayCondemn bool, now time.Time) {
 
 // Drop ends the trial, and clears the peer.
 func (t *Trial) Drop(now time.Time) {
-	if t.outlier {
+	if t.Outlier() {
 		t.changedAt = now
 	}
-	t.outlier = false
-	t.upheld = false
+	t.outlier.Store(false)
+	t.upheld.Store(false)
 	t.score = 0
 	t.lateInRow = 0
 }
@@ -166,9 +166,9 @@ func (t *Trial) Drop(now time.Time) {
 // Gap is how long to wait after a probe.
 func (t *Trial) Gap(last Probe) time.Duration {
 	switch {
-	case !t.outlier && last.Disk > nearTolerance:
+	case !t.Outlier() && last.Disk > nearTolerance:
 		return DiskGap
-	case !t.outlier:
+	case !t.Outlier():
 		return TrialGap
 	}
 	gap := max(outlierGap, time.Duration(last.Bytes)*time.Second/probeBytesPerS)

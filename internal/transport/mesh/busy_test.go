@@ -65,7 +65,7 @@ func TestALoneVerdictOnASiteMateMovesNoRoleUntilItIsUpheld(t *testing.T) {
 			isAccused := func() bool {
 				subject.mu.Lock()
 				defer subject.mu.Unlock()
-				return subject.links[judge.member.Box].current.theirs.accuses
+				return subject.links[judge.member.Box].current.theirs().accuses
 			}
 			v.lag(50*time.Millisecond, between)
 			for began := time.Now(); !isAccused(); v.work(100 * time.Millisecond) {

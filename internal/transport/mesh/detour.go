@@ -48,7 +48,7 @@ func (m *Mesh) reviewSpliceLocked(c *connection, now time.Time) {
 		c.Retire(false)
 		return
 	}
-	other, _ := m.roster.Lookup(l.box)
+	other, _ := m.roster().Lookup(l.box)
 	age := now.Sub(c.opened)
 	isYoung := age < reviewAfter || !c.outbound && age < otherReviewAfter
 	hasJustTried := l.reroutedFor == other.Reach && l.reroutedFrom == c.natRelay && now.Sub(l.reroutedAt) < shunSpan
@@ -82,14 +82,14 @@ func (m *Mesh) shorterRouteLocked(c *connection, other roster.Member, present ti
 		return r, true
 	}
 	shortest := present - max(leastSaving, present/leastSavingParts)
-	carrier, _ := m.roster.Lookup(c.natRelay)
+	carrier, _ := m.roster().Lookup(c.natRelay)
 	for i, natRelay := range reach.NATRelays {
-		listed, _ := m.roster.Lookup(natRelay)
+		listed, _ := m.roster().Lookup(natRelay)
 		costsMore := m.spliceCostLocked(listed, other) > m.spliceCostLocked(carrier, other)
 		if natRelay == "" || !listed.CanBeNATRelay() || costsMore || natRelay == c.natRelay || c.link.shuns(natRelay) || m.suspectLocked(natRelay) {
 			continue
 		}
-		if path := m.pathThrough(m.roster, reach, i); path < shortest {
+		if path := m.pathThrough(m.roster(), reach, i); path < shortest {
 			shortest = path
 			best = route{natRelay: natRelay}
 		}

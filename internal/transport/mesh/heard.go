@@ -23,9 +23,9 @@ func (m *Mesh) askSiteMateLocked(now time.Time) {
 	}
 	m.mateAskedAt = now
 	within := now.Sub(m.sites.CutAt())
-	mates := m.roster.In(m.cfg.Self.Site)
+	mates := m.roster().In(m.cfg.Self.Site)
 	for _, i := range rand.Perm(len(mates)) {
-		if m.usableLocked(mates[i].Box) != nil {
+		if m.usable(mates[i].Box) != nil {
 			m.workers.Go(func() { m.askSitesHeard(mates[i].Box, within) })
 			return
 		}
@@ -43,7 +43,7 @@ func (m *Mesh) askSitesHeard(mate roster.Box, within time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for site, age := range ages {
-		if m.isOther(site) && len(m.roster.In(site)) > 0 && age >= 0 {
+		if m.isOther(site) && len(m.roster().In(site)) > 0 && age >= 0 {
 			m.sites.HeardOf(site, asked.Add(-age)) // from the asking, so that passing it on never makes it newer
 		}
 	}

@@ -141,12 +141,12 @@ func (m *Mesh) answerSummons(ctx context.Context, _ roster.Member, s summons) (s
 
 // noteAbsenceLocked spaces out the dials that nobody waits on, of a box that its NAT relays have lost and of its site.
 func (m *Mesh) noteAbsenceLocked(l *link, began time.Time) {
-	if m.roster == nil {
+	if m.roster() == nil {
 		return
 	}
-	until := began.Add(min(time.Duration(len(m.roster.Members()))*absentPausePerBox, maxAbsentPause))
+	until := began.Add(min(time.Duration(len(m.roster().Members()))*absentPausePerBox, maxAbsentPause))
 	if until.After(l.nextDial) {
 		l.nextDial = until
-		m.absentUntil[m.siteOfLocked(l.box)] = until
+		m.absentUntil[m.siteOf(l.box)] = until
 	}
 }

@@ -25,7 +25,7 @@ func (m *Mesh) isLate() bool { return m.cfg.Liveness.Lag() >= liveness.LateLag }
 // isTheirsLate reports whether the other end says that it is late. A box that is late itself
 // disregards that, since the rest may be no better.
 func (c *connection) isTheirsLate() bool {
-	return time.Until(c.lateUntil.Load()) > 0 && !c.mesh.isLate()
+	return c.lateUntil.IsAhead() && !c.mesh.isLate()
 }
 
 // isWorthAWord reports whether the sender of a message could have turned to another box.

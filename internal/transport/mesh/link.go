@@ -49,8 +49,8 @@ type link struct {
 	relayedAt  liveness.Instant
 	isProbeDue bool
 	// wayBack is the relay that brought the box's last request for chunks, at askedAt.
-	wayBack roster.Box
-	askedAt time.Time
+	wayBack atomic.Pointer[roster.Box]
+	askedAt liveness.Instant
 	held    pendingNotices // notices that wait for the dial
 
 	// isNATRelay is whether the box is a NAT relay of this one. wardUntil is zero unless this one is a NAT relay of that.
@@ -113,12 +113,14 @@ type connection struct {
 	id    string    // the same at both ends
 	lanes laneCount // guarded by Mesh.mu
 
-	watch watch       // guarded by Mesh.mu
-	told  *tripReport // the last that a site-mate was sent on it; guarded by Mesh.mu
+	watch     watch       // guarded by Mesh.mu
+	isStalled atomic.Bool // by the watch
+	told      *tripReport // the last that a site-mate was sent on it; guarded by Mesh.mu
 
-	// These are guarded by Mesh.mu. ailingAt is when theirs last came to say that.
-	ours, theirs standing
-	ailingAt     time.Time
+	// These change under Mesh.mu. ailingAt is when theirs last came to say that.
+	ours     standing
+	said     atomic.Pointer[standing] // see theirs
+	ailingAt time.Time
 
 	// The other end has said that it is late until lateUntil, and this one until saidLateUntil.
 	lateUntil, saidLateUntil liveness.Instant
@@ -194,14 +196,9 @@ func (m *Mesh) linkLocked(box roster.Box) *link {
 		l = &link{box: box}
 		l.used.Store(time.Now())
 		m.links[box] = l
+		m.linkIndex.Store(box, l)
 	}
 	return l
-}
-
-func (m *Mesh) current(box roster.Box) *connection {
-	found, _ := m.currents.Load(box)
-	c, _ := found.(*connection)
-	return c
 }
 
 // connection returns the current connection to a box, and waits for one dial if there is none.
@@ -294,16 +291,17 @@ func (m *Mesh) adopt(wire *mux.Wire, stream *secured, outbound bool) {
 		c.Heard(now)
 	}
 
-	if old := l.current; old != nil {
-		if m.prefers(old, c) {
-			c.Retire(false)
-			return
-		}
-		m.detachLocked(old)
+	old := l.current
+	if old != nil && m.prefers(old, c) {
+		c.Retire(false)
+		return
+	}
+	m.setCurrentLocked(l, c)
+	l.restsUntil = time.Time{}
+	if old != nil {
 		old.Retire(false)
 		old.Ping() // if it is dead, find out soon
 	}
-	m.attachLocked(c)
 	m.tellStandingLocked(c)
 	l.used.Store(now)
 	for _, n := range l.held.notices {
@@ -330,31 +328,12 @@ func (m *Mesh) detach(c *connection) {
 	m.detachLocked(c)
 }
 
-// attachLocked has c take its link's new calls.
-func (m *Mesh) attachLocked(c *connection) {
-	c.link.current = c
-	c.link.restsUntil = time.Time{}
-	m.currents.Store(c.peer.Box, c)
-	m.open++
-	if site := c.peer.Site; site != m.cfg.Self.Site {
-		m.crossings[site] = append(m.crossings[site], c)
-	} else {
-		m.mates = append(m.mates, c)
-	}
-}
-
 // detachLocked stops giving new calls to c, and reports whether it was current.
 func (m *Mesh) detachLocked(c *connection) bool {
 	if c.link.current != c {
 		return false
 	}
-	c.link.current = nil
-	m.currents.Delete(c.peer.Box)
-	m.open--
-	site := c.peer.Site
-	isThis := func(other *connection) bool { return other == c }
-	m.crossings[site] = slices.DeleteFunc(m.crossings[site], isThis)
-	m.mates = slices.DeleteFunc(m.mates, isThis)
+	m.setCurrentLocked(c.link, nil)
 	return true
 }
 

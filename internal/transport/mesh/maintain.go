@@ -58,8 +58,8 @@ type watch struct {
 	calling, noticed, unanswered int
 }
 
-// stalled reports whether the connection has been silent for so long that a new one may do better. It needs Mesh.mu.
-func (c *connection) stalled() bool { return c.watch.unanswered >= replaceTicks }
+// stalled reports whether the connection has been silent for so long that a new one may do better.
+func (c *connection) stalled() bool { return c.isStalled.Load() }
 
 // maintain does everything that is not in answer to a call. Its work is bounded by maxConnections.
 func (m *Mesh) maintain(now time.Time) {
@@ -98,7 +98,7 @@ func (m *Mesh) maintain(now time.Time) {
 // maintainLinkLocked watches a link's connections, and forgets what is no longer worth knowing of it.
 func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	for _, c := range l.connections {
-		if err := m.admit(c.peer, m.roster); err != nil {
+		if err := m.admit(c.peer, m.roster()); err != nil {
 			c.Close(err)
 		}
 		m.watchLocked(c)
@@ -110,7 +110,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 			l.failures = 0
 			m.endDialLocked(l) // it needs no replacement after all
 		}
-		if c.isFar() && c.theirs.aside {
+		if c.isFar() && c.theirs().aside {
 			m.bypassLocked(c.peer.Site)
 		}
 		if c.spliced {
@@ -126,6 +126,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 	}
 	if now.Sub(l.used.Load()) >= interestSpan && len(l.connections) == 0 && l.load.Idle() && !l.isWard() {
 		delete(m.links, l.box)
+		m.linkIndex.Delete(l.box)
 	}
 }
 
@@ -133,6 +134,7 @@ func (m *Mesh) maintainLinkLocked(l *link, now time.Time) {
 func (m *Mesh) watchLocked(c *connection) {
 	activity := c.Activity()
 	w := &c.watch
+	defer func() { c.isStalled.Store(w.unanswered >= replaceTicks) }()
 	if activity.Heard {
 		*w = watch{}
 		return
@@ -168,16 +170,16 @@ func (m *Mesh) watchLocked(c *connection) {
 
 // replanLocked follows the roster and the round trips: it marks the links that are to be kept warm.
 func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
-	if members != m.roster || now.Sub(m.trips.publishedAt) >= time.Duration(len(members.Members()))*replanPerBox {
-		m.trips.publish(m.cfg.Self.Site, members, m.crossings)
+	if members != m.roster() || now.Sub(m.trips.publishedAt) >= time.Duration(len(members.Members()))*replanPerBox {
+		m.trips.publish(m.cfg.Self.Site, members, m.atlas.Load().crossings)
 		m.trips.publishedAt = now
 	}
 	trips := m.trips.published()
-	if members == m.roster && trips == m.plannedTrips || m.roster != nil && now.Sub(m.plannedAt) < m.planLifeLocked(members) {
+	if members == m.roster() && trips == m.plannedTrips || m.roster() != nil && now.Sub(m.plannedAt) < m.planLifeLocked(members) {
 		return
 	}
 	m.followMovesLocked(members, now)
-	m.roster = members
+	m.setRosterLocked(members)
 	m.plannedTrips = trips
 	m.plannedAt = now
 
@@ -196,8 +198,8 @@ func (m *Mesh) replanLocked(members *roster.Roster, now time.Time) {
 
 // planLifeLocked is how long a plan is kept, whatever has changed.
 func (m *Mesh) planLifeLocked(members *roster.Roster) time.Duration {
-	life := time.Duration(len(m.roster.Members())) * replanPerBox
-	if members == m.roster && m.surveyedLocked() {
+	life := time.Duration(len(m.roster().Members())) * replanPerBox
+	if members == m.roster() && m.surveyedLocked() {
 		return life * driftLives
 	}
 	return life
@@ -253,7 +255,7 @@ func (m *Mesh) settled(members *roster.Roster) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.replanLocked(latest, now)
-	settled := len(m.roster.Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
+	settled := len(m.roster().Members()) >= min(len(members.Members()), len(latest.Members())) && m.surveyedLocked()
 	var due []*link
 	for _, l := range m.links {
 		if _, listed := members.Lookup(l.box); !listed || !l.planned || m.suspectLocked(l.box) {

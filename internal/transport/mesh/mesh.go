@@ -93,15 +93,17 @@ type Mesh struct {
 	workers sync.WaitGroup
 	jobs    stack.Pool // for handlers and writers
 
-	// currents has each link's current connection, by box, so that a message on an open connection needs no lock. It changes under mu.
-	currents sync.Map
+	// These are all that Link, and a message that has a warm way, need to read. They change under mu.
+	atlas     atomic.Pointer[atlas]
+	linkIndex sync.Map // the same as links
+	// isAside is whether any of the reasons below holds, and isBusy is strain's Busy.
+	isAside, isBusy atomic.Bool
 
 	mu    barge.Mutex // also guards every link and connection
 	links map[roster.Box]*link
 	open  int // links that have a current connection
-	// crossings has those connections by site, for every site but this box's own, whose are in mates.
-	crossings map[roster.Site][]*connection
-	mates     []*connection
+	// mates has those of this box's own site.
+	mates []*connection
 	// opening has, for each site to which this box must open a way, the link that is being dialled for that.
 	opening map[roster.Site]*link
 	sites   liveness.Sites
@@ -132,8 +134,7 @@ type Mesh struct {
 	absentUntil map[roster.Site]time.Time
 	// tcp is what the latest connection to a far box was given.
 	tcp socket.Settings
-	// What the plan was made from, and when.
-	roster       *roster.Roster
+	// What the plan was made from, besides the atlas's roster, and when.
 	plannedTrips *tripTable
 	plannedAt    time.Time
 }
@@ -150,18 +151,18 @@ func New(cfg Config) *Mesh {
 		cfg.Date = time.Now
 	}
 	m := &Mesh{
-		cfg:       cfg,
-		running:   make(chan struct{}),
-		links:     map[roster.Box]*link{},
-		crossings: map[roster.Site][]*connection{},
-		opening:   map[roster.Site]*link{},
-		pace:      dialPace{window: firstDialWindow},
-		survey:    newSurvey(),
-		pending:   newPendingConns(),
-		hosting:   hosting{splicesOf: map[roster.Box]int{}},
+		cfg:     cfg,
+		running: make(chan struct{}),
+		links:   map[roster.Box]*link{},
+		opening: map[roster.Site]*link{},
+		pace:    dialPace{window: firstDialWindow},
+		survey:  newSurvey(),
+		pending: newPendingConns(),
+		hosting: hosting{splicesOf: map[roster.Box]int{}},
 
 		absentUntil: map[roster.Site]time.Time{},
 	}
+	m.atlas.Store(newAtlas())
 	m.budget = budget.New(m.lateness)
 	m.life, m.stop = context.WithCancel(context.Background())
 	m.serverTLS = m.serverConfig()

@@ -57,18 +57,13 @@ func (m *Mesh) Send(to roster.Box, msg peer.Message) {
 
 // forward sends a notice one hop on its way. With no warm way, it is held for the dial that will open one, if there may be one.
 func (m *Mesh) forward(n notice) {
-	c := m.current(n.to)
-	if c == nil {
-		m.mu.Lock()
-		c = m.nextHopLocked(n)
-		m.mu.Unlock()
-	}
+	c := m.nextHop(n)
 	if c != nil && (m.turnBack(n, c) || c.send(n)) {
 		return
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for c = m.nextHopLocked(n); c != nil; c = m.nextHopLocked(n) {
+	for c = m.nextHop(n); c != nil; c = m.nextHop(n) {
 		if c.send(n) {
 			return
 		}
@@ -96,38 +91,42 @@ func (m *Mesh) senderOf(n notice) sender {
 	return othersMessage
 }
 
-// nextHopLocked is the warm connection that takes a notice nearer, if there is one.
-func (m *Mesh) nextHopLocked(n notice) *connection {
-	l := m.links[n.to]
-	if l != nil && l.current != nil {
-		return l.current
+// nextHop is the warm connection that takes a notice nearer, if there is one.
+func (m *Mesh) nextHop(n notice) *connection {
+	if c := m.current(n.to); c != nil {
+		return c
 	}
 	if !relayable(n.Kind) {
 		return nil
 	}
 	from := m.senderOf(n)
-	if back := m.wayBackLocked(l); back != nil && (from == ownMessage || back.peer.Site != m.cfg.Self.Site) {
+	if back := m.wayBack(n.to); back != nil && (from == ownMessage || back.peer.Site != m.cfg.Self.Site) {
 		return back
 	}
-	return m.warmWayLocked(n.to, from)
+	return m.warmWay(n.to, from)
 }
 
-// wayBackLocked is the relay that has just brought a request from a box. Any other may have been paused since it
+// wayBack is the relay that has just brought a request from a box. Any other may have been paused since it
 // was last used, and would swallow the answer while the asker's pings, which go by the asker's way, found nothing wrong.
-func (m *Mesh) wayBackLocked(l *link) *connection {
-	if l == nil || l.wayBack == "" || time.Since(l.askedAt) > wayBackSpan {
+func (m *Mesh) wayBack(box roster.Box) *connection {
+	l := m.knownLink(box)
+	if l == nil || time.Since(l.askedAt.Load()) > wayBackSpan {
 		return nil
 	}
-	return m.usableLocked(l.wayBack)
+	return m.usable(*l.wayBack.Load())
 }
 
 func (m *Mesh) noteWayBack(to roster.Box, relay roster.Box) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	l := m.linkLocked(to)
-	l.wayBack = relay
-	l.askedAt = time.Now()
-	l.used.Store(l.askedAt)
+	l := m.knownLink(to)
+	if l == nil {
+		m.mu.Lock()
+		l = m.linkLocked(to)
+		m.mu.Unlock()
+	}
+	now := time.Now()
+	l.used.Store(now)
+	l.wayBack.Store(&relay) // before askedAt, which says that there is one
+	l.askedAt.Store(now)
 }
 
 // send reports false if the connection is ending.
@@ -171,13 +170,11 @@ func (c *connection) Take(msg peer.Message, route []byte) bool {
 		m.forward(notice{Message: msg, from: from.Box, to: to.Box})
 		return true
 	}
-	m.mu.Lock()
 	now := time.Now()
-	if l := m.links[from.Box]; l != nil {
+	if l := m.knownLink(from.Box); l != nil {
 		l.relayedAt.Store(now)
 	}
 	m.sites.Rumour(from.Site, now) // but the box is not heard: any relay could have put that name on the notice
-	m.mu.Unlock()
 	return m.takeInline(from, msg)
 }
 

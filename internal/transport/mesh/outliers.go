@@ -108,7 +108,7 @@ func (m *Mesh) mayJudgeLocked() bool {
 	}
 	late := 0
 	for _, c := range m.mates {
-		if c.link.alive.Service() >= liveness.LateLag && !c.theirs.aside {
+		if c.link.alive.Service() >= liveness.LateLag && !c.theirs().aside {
 			late++
 		}
 	}
@@ -119,7 +119,7 @@ func (m *Mesh) mayJudgeLocked() bool {
 // lose, and has a fit judge in this box.
 func (m *Mesh) beginTrialLocked(l *link, bytes int) {
 	c := l.current
-	if c == nil || c.isFar() || c.theirs.aside || m.outvoted || m.life.Err() != nil {
+	if c == nil || c.isFar() || c.theirs().aside || m.outvoted || m.life.Err() != nil {
 		return
 	}
 	if l.onTrial || time.Since(l.triedAt) < trialRest {
@@ -209,7 +209,7 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 func (m *Mesh) maySpareMateLocked(l *link) bool {
 	fit := 1 // this box
 	for _, c := range m.mates {
-		if c.link != l && c.link.fit() {
+		if c.link != l && c.fit() {
 			fit++
 		}
 	}
@@ -242,16 +242,17 @@ func (m *Mesh) announceVerdictLocked(l *link) {
 	m.tellStandingLocked(c)
 }
 
-// slow is peer.Link's Slow. Like fit, it needs Mesh.mu. To pass a site-mate over is to fetch its
+// slow is peer.Link's Slow. To pass a site-mate over is to fetch its
 // share of the cache again, so that waits until the site agrees, or the verdict is upheld.
 // But a box with time to spare waits for no site-mate that is late, even where too many are for them to stand aside.
-func (l *link) slow() bool {
-	c := l.current
-	isPassedOver := c != nil && (c.theirs.aside || c.theirs.late && !c.mesh.strain.Busy())
-	return isPassedOver || l.alive.Trial.Upheld() || l.alive.Far.Slow(time.Now())
+func (c *connection) slow() bool {
+	said := c.theirs()
+	return said.aside || said.late && !c.mesh.isBusy.Load() || c.link.alive.Slow()
 }
 
-func (l *link) fit() bool { return !l.slow() && !l.alive.Trial.Outlier() && !l.alive.Suspect() }
+func (c *connection) fit() bool {
+	return !c.slow() && !c.link.alive.Trial.Outlier() && !c.link.alive.Suspect()
+}
 
 func (c *connection) isOftenLate() bool { return c.link.alive.Service() > c.path().Tolerance() }
 

@@ -180,8 +180,8 @@ func indexInSite(mates []roster.Member, box roster.Box) int {
 
 // dialsFirstLocked leaves it to the hidden box of a pair, which needs no NAT relay's help.
 func (m *Mesh) dialsFirstLocked(box roster.Box) bool {
-	self, _ := m.roster.Lookup(m.cfg.Self.Box)
-	other, _ := m.roster.Lookup(box)
+	self, _ := m.roster().Lookup(m.cfg.Self.Box)
+	other, _ := m.roster().Lookup(box)
 	if self.Hidden() != other.Hidden() {
 		return self.Hidden()
 	}

@@ -41,30 +41,55 @@ type siteSample struct {
 }
 
 // Link implements peer.Network.
-func (m *Mesh) Link(box roster.Box) peer.Link {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if box == m.cfg.Self.Box {
-		return peer.Link{Warm: true, Heard: time.Now(), Slow: m.isAsideLocked(), Aside: m.isAsideLocked()}
+func (m *Mesh) Link(box roster.Box) (link peer.Link) {
+	switch c := m.current(box); {
+	case c != nil:
+		link = c.report()
+	case box == m.cfg.Self.Box:
+		isAside := m.isAside.Load()
+		return peer.Link{Warm: true, Heard: time.Now(), Slow: isAside, Aside: isAside}
+	default:
+		link = m.reportCold(box)
 	}
-	link := peer.Link{Suspect: m.suspectLocked(box)}
-	if l := m.links[box]; l != nil {
-		link.Warm = l.current != nil
-		link.Ignored = l.alive.Ignored()
-		link.Heard = l.alive.Heard()
-		link.Service = l.alive.Service()
-		link.Slow = l.slow()
-		link.Aside = link.Warm && l.current.theirs.aside
-		link.Stalling = link.Warm && l.current.theirs.stalling
-		link.Late = link.Warm && l.current.isTheirsLate()
-		if link.Warm && l.current.spliced {
-			direct, _ := m.RTT(l.current.peer.Site)
-			link.Detour = max(0, time.Duration(l.current.splicedRTT.Load())-direct)
-		}
+	m.spareIfMetered(box, &link)
+	return link
+}
+
+// report gives what is known of the box, whether or not it has a connection.
+func (l *link) report() peer.Link {
+	a := &l.alive
+	return peer.Link{Suspect: a.Suspect(), Ignored: a.Ignored(), Heard: a.Heard(), Service: a.Service(), Slow: a.Slow()}
+}
+
+func (c *connection) report() peer.Link {
+	link := c.link.report()
+	said := c.theirs()
+	link.Warm = true
+	link.Slow = c.slow()
+	link.Aside = said.aside
+	link.Stalling = said.stalling
+	link.Late = c.isTheirsLate()
+	if c.spliced {
+		direct, _ := c.mesh.RTT(c.peer.Site)
+		link.Detour = max(0, time.Duration(c.splicedRTT.Load())-direct)
 	}
-	m.spareIfMeteredLocked(box, &link)
-	link.Shared = !link.Warm && m.warmWayLocked(box, ownMessage) != nil
-	link.BeyondCut = !link.Warm && m.sites.CutOff() && m.inSilentSiteLocked(box)
+	return link
+}
+
+// reportCold judges a box that has no connection by its site too.
+func (m *Mesh) reportCold(box roster.Box) (link peer.Link) {
+	if l := m.knownLink(box); l != nil {
+		link = l.report()
+	}
+	site := m.siteOf(box)
+	switch {
+	case !m.isOther(site):
+	case m.sites.Silent(site):
+		link.Suspect = true
+		link.BeyondCut = m.sites.CutOff()
+	default:
+		link.Shared = m.wayToSite(site, box, ownMessage) != nil
+	}
 	return link
 }
 
@@ -101,20 +126,20 @@ func (m *Mesh) suspectLocked(box roster.Box) bool {
 	if l != nil && l.current != nil {
 		return false
 	}
-	return m.inSilentSiteLocked(box)
+	return m.inSilentSite(box)
 }
 
-func (m *Mesh) inSilentSiteLocked(box roster.Box) bool {
-	site := m.siteOfLocked(box)
+func (m *Mesh) inSilentSite(box roster.Box) bool {
+	site := m.siteOf(box)
 	return m.isOther(site) && m.sites.Silent(site)
 }
 
-// siteOfLocked is "" for a box that the plan's roster doesn't list.
-func (m *Mesh) siteOfLocked(box roster.Box) roster.Site {
-	if m.roster == nil {
+// siteOf is "" for a box that the plan's roster doesn't list.
+func (m *Mesh) siteOf(box roster.Box) roster.Site {
+	if m.roster() == nil {
 		return ""
 	}
-	member, _ := m.roster.Lookup(box)
+	member, _ := m.roster().Lookup(box)
 	return member.Site
 }
 
@@ -130,7 +155,7 @@ func (m *Mesh) Probe(box roster.Box) {
 	}
 	l = m.linkLocked(box)
 	m.askAfterDiskLocked(l)
-	relay := m.warmWayLocked(box, ownMessage)
+	relay := m.warmWay(box, ownMessage)
 	if l.current != nil || relay == nil {
 		m.probeLocked(l)
 		return
@@ -163,7 +188,7 @@ func (m *Mesh) probeLocked(l *link) {
 	if m.suspectLocked(l.box) || m.life.Err() != nil {
 		return
 	}
-	site := m.siteOfLocked(l.box)
+	site := m.siteOf(l.box)
 	rtt, measured := m.RTT(site)
 	if !measured {
 		rtt = peer.UnmeasuredRTT
@@ -198,7 +223,7 @@ func (m *Mesh) Ignored(box roster.Box, asked time.Time) {
 
 // unansweredLocked draws what conclusions it can from one box's silence, about its site and about this box's uplink.
 func (m *Mesh) unansweredLocked(l *link) {
-	site := m.siteOfLocked(l.box)
+	site := m.siteOf(l.box)
 	if !m.isOther(site) {
 		return
 	}
@@ -206,10 +231,10 @@ func (m *Mesh) unansweredLocked(l *link) {
 	if l.failures == 0 {
 		m.beginSampleLocked(now)
 	}
-	siteWide := m.sites.Unanswered(roster.Member{Box: l.box, Site: site}, now) || len(m.roster.In(site)) == 1
+	siteWide := m.sites.Unanswered(roster.Member{Box: l.box, Site: site}, now) || len(m.roster().In(site)) == 1
 	// A connection that is merely idle may show that the site is there. One is enough to ask, until a second box has failed.
 	vouched := false
-	for _, c := range m.crossings[site] {
+	for _, c := range m.crossings(site) {
 		if c.link != l && !c.link.alive.Suspect() && (siteWide || !vouched) {
 			m.probeLocked(c.link)
 			vouched = true
@@ -226,7 +251,7 @@ func (m *Mesh) beginSampleLocked(now time.Time) {
 		return
 	}
 	m.sample.began = now
-	all := m.roster.Sites()
+	all := m.roster().Sites()
 	for _, i := range rand.Perm(len(all)) {
 		if site := all[i]; site != m.cfg.Self.Site && len(m.sample.sites) < sampleSize {
 			m.sample.sites = append(m.sample.sites, site)
@@ -238,10 +263,10 @@ func (m *Mesh) beginSampleLocked(now time.Time) {
 
 // contactLocked is the link by which to probe a site: one with a connection in good standing, or else any.
 func (m *Mesh) contactLocked(site roster.Site) *link {
-	if c := m.crossingLocked(site, 0); c != nil {
+	if c := m.crossing(site, 0); c != nil {
 		return c.link
 	}
-	theirs := m.roster.In(site)
+	theirs := m.roster().In(site)
 	start := rand.IntN(len(theirs))
 	var l *link
 	for i := range theirs {
@@ -269,8 +294,8 @@ func (m *Mesh) watchSitesLocked(now time.Time) {
 		l.soughtAt = now
 		m.seekLocked(l, now)
 	}
-	m.sites.ProbeGap = time.Duration(len(m.roster.Members())-DefaultWarmBoxes) * probeGapPerBox
-	if site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked()); marked && len(m.roster.In(site)) > 0 {
+	m.sites.ProbeGap = time.Duration(len(m.roster().Members())-DefaultWarmBoxes) * probeGapPerBox
+	if site, marked := m.sites.NextProbe(now, m.awaitedSitesLocked()); marked && len(m.roster().In(site)) > 0 {
 		m.seekLocked(m.contactLocked(site), now)
 	}
 }
@@ -282,7 +307,7 @@ func (m *Mesh) nextTrustedLocked() (next *link) {
 		if len(l.waiters) == 0 || l.dialing != nil {
 			continue
 		}
-		member, _ := m.roster.Lookup(l.box)
+		member, _ := m.roster().Lookup(l.box)
 		behindCut := m.sites.CutOff() || m.sites.Marked(member.Site)
 		if member.Trusted && behindCut && (next == nil || l.soughtAt.Before(next.soughtAt)) {
 			next = l
@@ -298,7 +323,7 @@ func (m *Mesh) seekLocked(l *link, now time.Time) {
 		return
 	}
 	hasRefused := l.nextDial.Sub(now) > maxBackoff && !l.crowded(now)
-	if !hasRefused && !now.Before(m.absentUntil[m.siteOfLocked(l.box)]) {
+	if !hasRefused && !now.Before(m.absentUntil[m.siteOf(l.box)]) {
 		m.dialLocked(l)
 	}
 }
@@ -308,7 +333,7 @@ func (m *Mesh) awaitedSitesLocked() map[roster.Site]bool {
 	awaited := map[roster.Site]bool{}
 	for _, l := range m.links {
 		if len(l.waiters) > 0 {
-			awaited[m.siteOfLocked(l.box)] = true
+			awaited[m.siteOf(l.box)] = true
 		}
 	}
 	return awaited
@@ -317,7 +342,7 @@ func (m *Mesh) awaitedSitesLocked() map[roster.Site]bool {
 // healLocked gives the boxes of every silent site another chance, since one such site has answered.
 func (m *Mesh) healLocked(now time.Time) {
 	for _, l := range m.links {
-		if !m.inSilentSiteLocked(l.box) {
+		if !m.inSilentSite(l.box) {
 			continue
 		}
 		l.healedAt = now

@@ -86,7 +86,7 @@ func (m *Mesh) callThrough(ctx context.Context, relay *connection, to roster.Box
 	defer m.mu.Unlock()
 	l := m.linkLocked(to)
 	l.used.Store(now)
-	site := m.siteOfLocked(to)
+	site := m.siteOf(to)
 	if got == noWayToSite {
 		m.unansweredLocked(l)
 	} else {

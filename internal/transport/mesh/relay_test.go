@@ -245,9 +245,7 @@ func TestChunksGoBackByTheWayThatTheirRequestCame(t *testing.T) {
 			t.Fatal(err)
 		}
 		stopped.cut.Store(true)
-		s.holder.mu.Lock()
-		own := s.holder.warmWayLocked(s.asker.member.Box, ownMessage)
-		s.holder.mu.Unlock()
+		own := s.holder.warmWay(s.asker.member.Box, ownMessage)
 		if own == nil || own.peer.Box != stopped.member.Box {
 			t.Fatal("the holder would choose another way")
 		}

@@ -64,8 +64,8 @@ func (m *Mesh) controlsLocked(subject *connection) []*connection {
 	for _, l := range m.links {
 		c := l.current
 		switch {
-		case c == nil || c == subject || !l.fit():
-		case m.isSparedLocked(l.box): // a probe may carry as many bytes as a straggler was late with
+		case c == nil || c == subject || !c.fit():
+		case m.isSpared(l.box): // a probe may carry as many bytes as a straggler was late with
 		case !c.isFar():
 			best = append(best, c)
 		default:

@@ -85,10 +85,10 @@ func (m *Mesh) routesByNATRelays(box roster.Box, natRelays []roster.Member) (rou
 // routesByAnyoneLocked is for a cut that hides all of a box's NAT relays. On the small side of one, any other box may be connected to it.
 func (m *Mesh) routesByAnyoneLocked() (routes []route) {
 	for box := range m.links {
-		if m.roster == nil || len(routes) == keptNATRelays {
+		if m.roster() == nil || len(routes) == keptNATRelays {
 			break
 		}
-		if member, listed := m.roster.Lookup(box); listed && !member.Hidden() && m.usableLocked(box) != nil {
+		if member, listed := m.roster().Lookup(box); listed && !member.Hidden() && m.usable(box) != nil {
 			routes = append(routes, route{natRelay: box, headStart: natRelayHeadStart})
 		}
 	}
@@ -199,14 +199,14 @@ func (m *Mesh) directRoute(box roster.Box) route {
 
 // followMovesLocked forgets the failures of the boxes that a new roster puts elsewhere.
 func (m *Mesh) followMovesLocked(members *roster.Roster, now time.Time) {
-	if m.roster == nil || m.roster == members {
+	if m.roster() == nil || m.roster() == members {
 		return
 	}
 	for box, l := range m.links {
 		if l.failure == nil && l.dialing == nil {
 			continue
 		}
-		was, wasListed := m.roster.Lookup(box)
+		was, wasListed := m.roster().Lookup(box)
 		is, _ := members.Lookup(box)
 		if !wasListed || was.Addr == is.Addr && was.Reach == is.Reach {
 			continue

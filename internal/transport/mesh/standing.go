@@ -65,7 +65,13 @@ func (m *Mesh) StandAside(aside bool) {
 	m.setStandingLocked(&m.withdrawn, aside)
 }
 
-func (m *Mesh) isAsideLocked() bool { return m.withdrawn || m.outvoted || m.overstrained }
+// theirs is what the other end has last said.
+func (c *connection) theirs() standing {
+	if said := c.said.Load(); said != nil {
+		return *said
+	}
+	return standing{}
+}
 
 // reviewStandingsLocked is a tick's work.
 func (m *Mesh) reviewStandingsLocked() {
@@ -73,7 +79,7 @@ func (m *Mesh) reviewStandingsLocked() {
 	m.weighStrainLocked()
 	for _, c := range m.mates {
 		m.tellStandingLocked(c)
-		if c.theirs.ailing && time.Since(c.ailingAt) < invitationLife {
+		if c.theirs().ailing && time.Since(c.ailingAt) < invitationLife {
 			m.doubtLocked(c.link)
 		}
 	}
@@ -83,7 +89,7 @@ func (m *Mesh) reviewStandingsLocked() {
 func (m *Mesh) countAccusersLocked() {
 	accusers := 0
 	for _, c := range m.mates {
-		if c.theirs.accuses {
+		if c.theirs().accuses {
 			accusers++
 		}
 	}
@@ -101,12 +107,13 @@ func (m *Mesh) countAccusersLocked() {
 func (m *Mesh) weighStrainLocked() {
 	idle := 0
 	for _, c := range m.mates {
-		if !c.theirs.busy && !c.theirs.aside && !c.link.alive.Suspect() {
+		if !c.theirs().busy && !c.theirs().aside && !c.link.alive.Suspect() {
 			idle++
 		}
 	}
 	lag := m.cfg.Liveness.Lag()
 	m.strain.Look(lag, idleOneIn*idle > len(m.mates), time.Now())
+	m.isBusy.Store(m.strain.Busy())
 	overstrained := m.strain.Aside()
 	if overstrained && !m.overstrained {
 		m.cfg.Log.Warn("standing aside, because this box is short of CPU", "lag", lag.Round(time.Millisecond))
@@ -123,6 +130,7 @@ func (m *Mesh) setStandingLocked(state *bool, holds bool) {
 		return
 	}
 	*state = holds
+	m.isAside.Store(m.withdrawn || m.outvoted || m.overstrained)
 	for _, l := range m.links {
 		if l.current != nil {
 			m.tellStandingLocked(l.current)
@@ -132,7 +140,7 @@ func (m *Mesh) setStandingLocked(state *bool, holds bool) {
 
 // tellStandingLocked brings the other end of a connection up to date.
 func (m *Mesh) tellStandingLocked(c *connection) {
-	now := standing{serial: c.ours.serial, aside: m.isAsideLocked(), stalling: m.stalling}
+	now := standing{serial: c.ours.serial, aside: m.isAside.Load(), stalling: m.stalling}
 	if !c.isFar() {
 		now.accuses = c.link.alive.Trial.Outlier()
 		now.ailing = m.accused || m.cfg.Liveness.Disk.Ailing()
@@ -150,14 +158,14 @@ func (m *Mesh) tellStandingLocked(c *connection) {
 func (c *connection) takeStanding(said standing) {
 	c.mesh.mu.Lock()
 	defer c.mesh.mu.Unlock()
-	if said.serial <= c.theirs.serial {
+	if said.serial <= c.theirs().serial {
 		return
 	}
-	if said.ailing && !c.theirs.ailing {
+	if said.ailing && !c.theirs().ailing {
 		c.ailingAt = time.Now()
 	}
-	isNewVerdict := said.accuses != c.theirs.accuses
-	c.theirs = said
+	isNewVerdict := said.accuses != c.theirs().accuses
+	c.said.Store(&said)
 	if isNewVerdict {
 		c.mesh.countAccusersLocked()
 	}

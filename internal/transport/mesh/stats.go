@@ -83,7 +83,7 @@ func (m *Mesh) Stats() Stats {
 		if l.alive.Suspect() {
 			stats.Suspect++
 		}
-		if l.slow() {
+		if l.alive.Slow() || l.current != nil && l.current.slow() {
 			stats.Slow++
 		}
 	}

@@ -82,17 +82,17 @@ func (m *Mesh) surveyLocked(now time.Time) {
 // shareLocked works out which sites are this box's to measure.
 func (m *Mesh) shareLocked(now time.Time) {
 	s := &m.survey
-	if s.of == m.roster && now.Sub(s.sharedAt) < reshareEvery {
+	if s.of == m.roster() && now.Sub(s.sharedAt) < reshareEvery {
 		return
 	}
-	if s.of != m.roster {
+	if s.of != m.roster() {
 		clear(s.asked)
 	}
-	s.of = m.roster
+	s.of = m.roster()
 	s.sharedAt = now
 	s.reported = nil
 	s.share = s.share[:0]
-	for _, site := range m.roster.Sites() {
+	for _, site := range m.roster().Sites() {
 		if m.isOther(site) && m.actsAsGatewayLocked(site) {
 			s.share = append(s.share, site)
 		}
@@ -110,7 +110,7 @@ func shuffle(own roster.Site, sites []roster.Site) {
 
 // actsAsGatewayLocked reports whether every site-mate that comes before this box as the gateway to a site is a suspect.
 func (m *Mesh) actsAsGatewayLocked(to roster.Site) bool {
-	for mate := range gateways(m.cfg.Self, m.roster, to) {
+	for mate := range gateways(m.cfg.Self, m.roster(), to) {
 		if mate == m.cfg.Self.Box {
 			break
 		}
@@ -127,7 +127,7 @@ func (m *Mesh) unmeasuredLocked() []roster.Site {
 	sites := slices.Concat(s.share[:min(len(s.share), maxSurveyed)], s.suggested)
 	return slices.DeleteFunc(sites, func(site roster.Site) bool {
 		_, measured := m.RTT(site)
-		return measured || m.sites.Silent(site) || len(m.roster.In(site)) == 0
+		return measured || m.sites.Silent(site) || len(m.roster().In(site)) == 0
 	})
 }
 
@@ -141,8 +141,8 @@ func (m *Mesh) measureLocked(now time.Time) (begun int) {
 		if begun == min(window, surveysPerTick) || again && now.Sub(last.at) < resurveyAfter {
 			continue
 		}
-		box := partner(m.cfg.Self, m.roster, site)
-		theirs := m.roster.In(site)
+		box := partner(m.cfg.Self, m.roster(), site)
+		theirs := m.roster().In(site)
 		if again {
 			box = theirs[rand.IntN(len(theirs))].Box
 		}
@@ -190,11 +190,11 @@ func (m *Mesh) reportLocked() {
 			s.report = &tripReport{trips: trips, body: wire.Encode(trips)}
 		}
 	}
-	mates := m.roster.In(m.cfg.Self.Site)
+	mates := m.roster().In(m.cfg.Self.Site)
 	start := rand.IntN(len(mates) + 1)
 	told := 0
 	for i := 0; i < len(mates) && told < matesToldPerTick; i++ {
-		if c := m.usableLocked(mates[(start+i)%len(mates)].Box); c != nil && c.told != s.report {
+		if c := m.usable(mates[(start+i)%len(mates)].Box); c != nil && c.told != s.report {
 			c.told = s.report
 			c.Send(peer.Message{Kind: peer.KindRoundTrips, Class: peer.Background, Body: s.report.body}, nil)
 			told++
@@ -229,7 +229,7 @@ func (m *Mesh) askNearestLocked(now time.Time) {
 		if last, ok := m.survey.asked[n.Site]; ok && now.Sub(last) < askEvery {
 			continue
 		}
-		if c := m.crossingLocked(n.Site, 0); c != nil { // it isn't worth a dial
+		if c := m.crossing(n.Site, 0); c != nil { // it isn't worth a dial
 			m.survey.asked[n.Site] = now
 			m.workers.Go(func() { m.askForNeighbours(c.peer.Box) })
 		}

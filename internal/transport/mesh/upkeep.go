@@ -41,17 +41,17 @@ func (l *link) isAwaited() bool { return l.isNATRelay || len(l.waiters) > 0 }
 // blamesPathLocked reports whether a new connection is likely to cure a box's silence: after a heal
 // TCP may be far from its next retransmission, and a NAT may forget a connection at any time.
 func (m *Mesh) blamesPathLocked(l *link) bool {
-	if m.roster == nil {
+	if m.roster() == nil {
 		return true
 	}
-	other, _ := m.roster.Lookup(l.box)
+	other, _ := m.roster().Lookup(l.box)
 	return time.Since(l.healedAt) < deadTicks*tick || m.hidden.Load() || other.Hidden()
 }
 
 // restLocked puts off the dials of a far box that nobody awaits, if it fell silent and has not been back.
 func (m *Mesh) restLocked(l *link, why error) {
 	isSilent := errors.Is(why, errSilent) || !l.restsUntil.IsZero()
-	if isSilent && !m.blamesPathLocked(l) && m.isOther(m.siteOfLocked(l.box)) {
+	if isSilent && !m.blamesPathLocked(l) && m.isOther(m.siteOf(l.box)) {
 		l.restsUntil = time.Now().Add(silentRest + rand.N(silentRest))
 	}
 }
@@ -71,7 +71,7 @@ func (m *Mesh) dueLocked(l *link, now time.Time) bool {
 	if now.Before(l.nextDial) && !(l.crowded(now) && len(l.waiters) > 0) {
 		return false
 	}
-	return !m.sites.Marked(m.siteOfLocked(l.box))
+	return !m.sites.Marked(m.siteOf(l.box))
 }
 
 // setDueLocked replaces the links that wait for a dial, and begins what it can.
@@ -126,7 +126,7 @@ func (m *Mesh) keepUpLocked() {
 // redialPurposeLocked gives the reserved share to the boxes that something depends on: those that
 // an Await names, a hidden box's NAT relays, and site-mates, whose share of the cache is lost.
 func (m *Mesh) redialPurposeLocked(l *link) budget.Purpose {
-	if l.isAwaited() || l.current == nil && !m.isOther(m.siteOfLocked(l.box)) {
+	if l.isAwaited() || l.current == nil && !m.isOther(m.siteOf(l.box)) {
 		return budget.Repair
 	}
 	return budget.Upkeep

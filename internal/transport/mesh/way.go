@@ -24,10 +24,12 @@ const (
 
 // way returns the connection that takes a relayable request nearer to a box. It waits for a dial if this box must open one.
 func (m *Mesh) way(ctx context.Context, to roster.Box, from sender) (*connection, error) {
+	if c := m.warmWay(to, from); c != nil {
+		return c, nil
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	c := m.warmWayLocked(to, from)
-	if c != nil {
+	if c := m.warmWay(to, from); c != nil { // it has just opened
 		return c, nil
 	}
 	l := m.openWayLocked(to, from)
@@ -37,18 +39,23 @@ func (m *Mesh) way(ctx context.Context, to roster.Box, from sender) (*connection
 	return m.awaitDialLocked(ctx, l)
 }
 
-// warmWayLocked is the open connection that takes a relayable message nearer to a box, if there is one.
-func (m *Mesh) warmWayLocked(to roster.Box, from sender) *connection {
-	if l := m.links[to]; l != nil && l.current != nil {
-		return l.current
+// warmWay is the open connection that takes a relayable message nearer to a box, if there is one.
+func (m *Mesh) warmWay(to roster.Box, from sender) *connection {
+	if c := m.current(to); c != nil {
+		return c
 	}
-	site := m.siteOfLocked(to)
+	site := m.siteOf(to)
 	if !m.isOther(site) || from == ownMessage && m.sites.Silent(site) {
 		return nil
 	}
-	crossing := m.crossingLocked(site, roster.Score(to, 0))
-	if from == ownMessage && (crossing == nil || crossing.theirs.aside) {
-		if c := m.gatewayLocked(site); c != nil {
+	return m.wayToSite(site, to, from)
+}
+
+// wayToSite is warmWay for a box of another site, to which this one has no connection.
+func (m *Mesh) wayToSite(site roster.Site, to roster.Box, from sender) *connection {
+	crossing := m.crossing(site, roster.Score(to, 0))
+	if from == ownMessage && (crossing == nil || crossing.theirs().aside) {
+		if c := m.gateway(site); c != nil {
 			return c
 		}
 	}
@@ -56,19 +63,19 @@ func (m *Mesh) warmWayLocked(to roster.Box, from sender) *connection {
 		return crossing
 	}
 	// A connection that is only late is no reason for a handshake, which would make a busy box later still.
-	crossings := m.crossings[site]
+	crossings := m.crossings(site)
 	if i := slices.IndexFunc(crossings, func(c *connection) bool { return !c.stalled() }); i >= 0 {
 		return crossings[i]
 	}
 	return nil
 }
 
-// crossingLocked picks, by a key, one of this box's connections to a site that are in good standing. A slow box's is the last choice.
-func (m *Mesh) crossingLocked(site roster.Site, key uint64) (slow *connection) {
-	crossings := m.crossings[site]
+// crossing picks, by a key, one of this box's connections to a site that are in good standing. A slow box's is the last choice.
+func (m *Mesh) crossing(site roster.Site, key uint64) (slow *connection) {
+	crossings := m.crossings(site)
 	for i := range crossings {
 		c := crossings[(key+uint64(i))%uint64(len(crossings))]
-		if c.link.fit() {
+		if c.fit() {
 			return c
 		}
 		if slow == nil && !c.link.alive.Suspect() {
@@ -84,12 +91,12 @@ func (m *Mesh) crossingLocked(site roster.Site, key uint64) (slow *connection) {
 // When many boxes start together they all do, until their connections have settled. So one that stands aside itself seeks no
 // way, and none tries a third box: otherwise each would dial every other, and none would ever settle.
 func (m *Mesh) bypassLocked(site roster.Site) {
-	if m.isAsideLocked() || len(m.crossings[site]) > 1 || m.gatewayLocked(site) != nil {
+	if m.isAside.Load() || len(m.crossings(site)) > 1 || m.gateway(site) != nil {
 		return
 	}
-	hasWay := slices.ContainsFunc(m.crossings[site], func(c *connection) bool { return !c.theirs.aside })
+	hasWay := slices.ContainsFunc(m.crossings(site), func(c *connection) bool { return !c.theirs().aside })
 	isOpening := m.opening[site] != nil && m.opening[site].dialing != nil
-	theirs := m.roster.In(site)
+	theirs := m.roster().In(site)
 	if hasWay || isOpening || len(theirs) == 0 || m.sites.Silent(site) {
 		return
 	}
@@ -98,32 +105,32 @@ func (m *Mesh) bypassLocked(site roster.Site) {
 	}
 }
 
-// gatewayLocked is the connection to the site-mate that carries this site's messages to another, or nil if that is this box.
-func (m *Mesh) gatewayLocked(to roster.Site) *connection {
-	for mate := range gateways(m.cfg.Self, m.roster, to) {
-		if mate == m.cfg.Self.Box && !m.isAsideLocked() {
+// gateway is the connection to the site-mate that carries this site's messages to another, or nil if that is this box.
+func (m *Mesh) gateway(to roster.Site) *connection {
+	for mate := range gateways(m.cfg.Self, m.roster(), to) {
+		if mate == m.cfg.Self.Box && !m.isAside.Load() {
 			break
 		}
-		if c := m.usableLocked(mate); c != nil && !c.link.slow() {
+		if c := m.usable(mate); c != nil && !c.slow() {
 			return c
 		}
 	}
 	return nil
 }
 
-// usableLocked is the connection to a box, if there is one and it is in good standing.
-func (m *Mesh) usableLocked(box roster.Box) *connection {
-	l := m.links[box]
-	if l == nil || l.alive.Suspect() {
+// usable is the connection to a box, if there is one and it is in good standing.
+func (m *Mesh) usable(box roster.Box) *connection {
+	c := m.current(box)
+	if c == nil || c.link.alive.Suspect() {
 		return nil
 	}
-	return l.current
+	return c
 }
 
 // openWayLocked returns the link whose dial will open a way to a box, or nil if that is not worth a dial.
 // One connection is a way to all of a site's boxes, so a site has one such dial at a time.
 func (m *Mesh) openWayLocked(to roster.Box, from sender) *link {
-	site := m.siteOfLocked(to)
+	site := m.siteOf(to)
 	if !m.isOther(site) {
 		return m.dialUnlessFailingLocked(to)
 	}
