@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/sys/barge"
@@ -31,10 +32,11 @@ const (
 // A Clock measures the time for which a box has been able to listen. Until it is Run it is the wall clock.
 type Clock struct {
 	mu     barge.Mutex
-	due    time.Time // of the next look; zero unless running
 	stops  time.Time // when the clock stops, if that look has not come
-	lag    time.Duration
-	stalls []stall // oldest first
+	stalls []stall   // oldest first
+	// These change under mu, and Lag reads them without it.
+	due Instant // of the next look; zero unless running
+	lag atomic.Int64
 }
 
 // A stall is a time for which the clock stood still.
@@ -56,7 +58,7 @@ func (c *Clock) expect(tick time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	c.due = now.Add(tick)
+	c.due.Store(now.Add(tick))
 	c.stops = now.Add(max(tick+noticeableLag, Turn))
 	return tick
 }
@@ -69,20 +71,20 @@ func (c *Clock) look() (lag time.Duration) {
 		c.stalls = append(c.stalls[max(0, len(c.stalls)+1-stallsKept):], stall{c.stops, now})
 	}
 	// The lag rises at once, and is mostly forgotten in a few looks.
-	lag = now.Sub(c.due)
-	c.due = time.Time{}
-	c.lag = max(lag, min(c.lag, time.Second)/2)
+	lag = now.Sub(c.due.Load())
+	c.lag.Store(int64(max(lag, min(time.Duration(c.lag.Load()), time.Second)/2)))
+	c.due.Clear()
 	return lag
 }
 
 // Lag is how long work that is ready has lately waited to run. Slow links and dead peers cause none.
 func (c *Clock) Lag() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.due.IsZero() {
-		return c.lag
+	due := c.due.Load() // first, so that a look which ends meanwhile is not missed
+	lag := time.Duration(c.lag.Load())
+	if due.IsZero() {
+		return lag
 	}
-	return max(c.lag, time.Since(c.due))
+	return max(lag, time.Since(due))
 }
 
 // endLocked is the last moment at which the box was listening. Whatever runs first after a pause must already see it.

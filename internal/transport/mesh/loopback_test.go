@@ -2,10 +2,13 @@ package mesh
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
@@ -13,16 +16,26 @@ import (
 )
 
 // overLoopback runs boxes on real sockets, each of which answers kindEcho with reply.
-func overLoopback(tb testing.TB, reply []byte, names ...roster.Box) (meshes []*Mesh) {
+func overLoopback(tb testing.TB, reply []byte, names ...roster.Box) []*Mesh {
+	var boxes []roster.Member
+	for _, name := range names {
+		boxes = append(boxes, roster.Member{Box: name, Site: roster.Site(name)})
+	}
+	return runOverLoopback(tb, boxes, func(m *Mesh) {
+		m.Handle(kindEcho, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return reply, nil })
+	})
+}
+
+func runOverLoopback(tb testing.TB, boxes []roster.Member, prepare func(*Mesh)) (meshes []*Mesh) {
 	w := newWorld(tb)
 	dial, _ := Dialer("")
 	var members []roster.Member
-	for _, name := range names {
+	for _, box := range boxes {
 		listener, err := Listen(tb.Context(), "127.0.0.1:0")
 		if err != nil {
 			tb.Fatal(err)
 		}
-		credentials := w.certify(name, roster.Site(name))
+		credentials := w.certify(box.Box, box.Site)
 		self := credentials.Self()
 		self.Addr = listener.Addr().String()
 		members = append(members, self)
@@ -30,7 +43,7 @@ func overLoopback(tb testing.TB, reply []byte, names ...roster.Box) (meshes []*M
 			Credentials: credentials, Self: self, Listener: listener, Dial: dial, Log: slog.New(slog.DiscardHandler),
 			Roster: w.members.Load, Revoked: func(roster.Box) bool { return false },
 		})
-		m.Handle(kindEcho, func(context.Context, roster.Member, peer.Message) ([]byte, error) { return reply, nil })
+		prepare(m)
 		meshes = append(meshes, m)
 	}
 	w.members.Store(roster.New(members))
@@ -73,6 +86,54 @@ func BenchmarkCall(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkAskAndAnswer counts every box on the way: two, or four if it is relayed.
+func BenchmarkAskAndAnswer(b *testing.B) {
+	for _, way := range []string{"direct", "relayed"} {
+		for _, size := range []int{2000, 23_000, 370_000} {
+			b.Run(fmt.Sprint(way, "/", size), func(b *testing.B) {
+				chunks := slices.Collect(slices.Chunk(make([]byte, size), object.ChunkBytes))
+				arrived := make(chan struct{}, len(chunks))
+				asker, holder := readOverLoopback(b, way == "relayed", chunks, arrived)
+				b.ReportAllocs()
+				for b.Loop() {
+					asker.Send(holder, peer.Message{Kind: peer.KindAskChunks, Body: make([]byte, 20)})
+					for range chunks {
+						<-arrived
+					}
+				}
+			})
+		}
+	}
+}
+
+func readOverLoopback(b *testing.B, isRelayed bool, chunks [][]byte, arrived chan struct{}) (asker *Mesh, holder roster.Box) {
+	members := []roster.Member{{Box: "n0", Site: "north"}, {Box: "n1", Site: "north"}, {Box: "s0", Site: "south"}, {Box: "s1", Site: "south"}}
+	meshes := runOverLoopback(b, members, func(m *Mesh) {
+		m.cfg.WarmBoxes = 2
+		m.Handle(peer.KindAskChunks, func(_ context.Context, from roster.Member, _ peer.Message) ([]byte, error) {
+			for _, chunk := range chunks {
+				m.Send(from.Box, peer.Message{Kind: peer.KindChunkData, Tag: [16]byte{1}, Body: chunk})
+			}
+			return nil, nil
+		})
+		m.HandleInline(peer.KindChunkData, func(_ roster.Member, chunk peer.Message) {
+			chunk.Ref.Release()
+			arrived <- struct{}{}
+		})
+	})
+	if !isRelayed {
+		return meshes[0], "n1"
+	}
+	north := gatewayIndex("north", 2, "south")
+	south := gatewayIndex("south", 2, "north")
+	hostOf := func(i int) *host { return &host{Mesh: meshes[i], member: members[i]} }
+	hostOf(1 - north).part(hostOf(3 - south))
+	hostOf(1 - north).part(hostOf(2 + south))
+	hostOf(north).part(hostOf(3 - south))
+	time.Sleep(100 * time.Millisecond)
+	return meshes[1-north], members[3-south].Box
 }
 
 // BenchmarkIdleConnections reports the memory at one end of a connection, fresh and after it has carried a chunk.

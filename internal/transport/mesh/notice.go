@@ -130,12 +130,24 @@ func (m *Mesh) noteWayBack(to roster.Box, relay roster.Box) {
 }
 
 // send reports false if the connection is ending.
-func (c *connection) send(n notice) bool {
-	var route []byte
-	if n.from != c.mesh.cfg.Self.Box || n.to != c.peer.Box {
-		route = envelope{from: n.from, to: n.to, kind: n.Kind}.encode()
+func (c *connection) send(n notice) bool { return c.Send(n.Message, c.routeOf(n)) }
+
+// routeOf is nil for a notice that goes between the connection's own two ends.
+func (c *connection) routeOf(n notice) []byte {
+	if n.from == c.mesh.cfg.Self.Box && n.to == c.peer.Box {
+		return nil
 	}
-	return c.Send(n.Message, route)
+	return envelope{from: n.from, to: n.to, kind: n.Kind}.encode()
+}
+
+// Withdraw implements peer.Network. It looks only where the next such notice would go.
+func (m *Mesh) Withdraw(to roster.Box, kind peer.Kind, isUnwanted func([16]byte) bool) [][16]byte {
+	n := notice{Message: peer.Message{Kind: kind}, from: m.cfg.Self.Box, to: to}
+	c := m.nextHop(n)
+	if c == nil {
+		return nil
+	}
+	return c.Withdraw(kind, c.routeOf(n), isUnwanted)
 }
 
 // TakeMayWait holds for readers' messages, which meet the locks of the relay or of the fetcher.

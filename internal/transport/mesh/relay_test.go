@@ -49,6 +49,25 @@ func newTwoSites(w *world) twoSites {
 	return s
 }
 
+func TestAReadIsRelayedWhileEveryBoxOnItsWayHoldsItsLock(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		s := newTwoSites(w)
+		ask := func() {
+			s.asker.Send(s.holder.member.Box, peer.Message{Kind: peer.KindAskChunks})
+			time.Sleep(100 * time.Millisecond)
+		}
+		ask() // after which each has a link to the asker
+		for _, h := range []*host{s.asker, s.gateway, s.farGateway, s.holder} {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+		}
+		ask()
+		if !s.asker.Link(s.holder.member.Box).Shared || !s.asker.Link(s.gateway.member.Box).Warm || len(s.asker.chunks) != 2 {
+			t.Errorf("%d of 2 chunks came", len(s.asker.chunks))
+		}
+	})
+}
+
 // part closes a connection as a box with too many would.
 func (h *host) part(other *host) {
 	h.mu.Lock()

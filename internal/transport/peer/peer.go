@@ -134,7 +134,7 @@ type Neighbour struct {
 	RTT  time.Duration
 }
 
-// A Network is one box's view of the others. Link, RTT and Neighbours are cheap enough for the read path.
+// A Network is one box's view of the others. Link, RTT and Neighbours take no lock, and are cheap enough for the read path.
 type Network interface {
 	// Self is this box.
 	Self() roster.Member
@@ -148,6 +148,9 @@ type Network interface {
 	// Send queues a notice. It never blocks or calls a handler, so it may be called under a lock. The notice is lost
 	// only if a connection on its way breaks or can't be made, or if 16 MB of its class already wait there.
 	Send(to roster.Box, m Message)
+	// Withdraw takes back this box's notices of one kind to a box, if their tags are unwanted and they have yet to start
+	// leaving. It returns those tags. isUnwanted is called under a lock, and must not wait.
+	Withdraw(to roster.Box, kind Kind, isUnwanted func(tag [16]byte) bool) [][16]byte
 	// Link reports on the connection to a box.
 	Link(roster.Box) Link
 	// Arriving is when bytes last came of a message that a box has begun and not finished, or zero if there is none.

@@ -163,6 +163,8 @@ func (n *network) Await(ctx context.Context, _ ...roster.Box) error {
 	return ctx.Err()
 }
 
+func (n *network) Withdraw(roster.Box, peer.Kind, func([16]byte) bool) [][16]byte { return nil }
+
 // Budget is always full: a thief keeps to none.
 func (n *network) Budget() *budget.Budget { return budget.New(func() time.Duration { return 0 }) }
 

@@ -7,6 +7,7 @@
 package mux
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -208,6 +209,20 @@ func (c *Conn) Send(m peer.Message, route []byte) bool {
 		c.owner.Sending(m.Kind, len(m.Body))
 	}
 	return open
+}
+
+// Withdraw takes back the notices of a kind and a route whose tags are unwanted, unless they have started to leave, and returns those tags.
+func (c *Conn) Withdraw(kind peer.Kind, route []byte, isUnwanted func(tag [16]byte) bool) (tags [][16]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for f := range c.queue.all {
+		isNamed := f.typ == typeTagged && f.kind == kind && bytes.Equal(f.route, route)
+		if isNamed && isUnwanted(f.tag) && c.queue.withdraw(f) {
+			f.ref.Release()
+			tags = append(tags, f.tag)
+		}
+	}
+	return tags
 }
 
 // Ping asks the other box for a sign of life, unless it has already been asked.

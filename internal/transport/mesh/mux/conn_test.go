@@ -98,6 +98,30 @@ func TestACallThatIsGivenUpWhileQueuedIsNeverSent(t *testing.T) {
 	})
 }
 
+func TestOnlyUnwantedNoticesThatHaveNotStartedToLeaveAreWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, far, _ := start(t, echo)
+		send := func(kind peer.Kind, class peer.Class, tag byte, route string, bytes int) {
+			c.Send(peer.Message{Kind: kind, Class: class, Tag: [16]byte{tag}, Body: make([]byte, bytes)}, []byte(route))
+			synctest.Wait()
+		}
+		send(peer.KindChunkData, peer.Bulk, 1, "to b", 2*pieceBytes)
+		send(peer.KindChunkData, peer.Bulk, 2, "to b", 1)
+		send(peer.KindChunkData, peer.Bulk, 3, "to b", 1)
+		send(peer.KindChunkData, peer.Bulk, 4, "to c", 1)
+		send(peer.KindNoChunks, peer.Bulk, 5, "to b", 1)
+		send(peer.KindChunkData, peer.Background, 6, "to b", 1)
+		withdrawn := c.Withdraw(peer.KindChunkData, []byte("to b"), func(tag [16]byte) bool { return tag[0] != 3 })
+		var sent []byte
+		for _, h := range frames(far) {
+			sent = append(sent, h.tag[0])
+		}
+		if !slices.Equal(withdrawn, [][16]byte{{2}, {6}}) || !slices.Equal(sent, []byte{1, 1, 3, 4, 5}) {
+			t.Errorf("it withdrew %v, and sent %v", withdrawn, sent)
+		}
+	})
+}
+
 func TestAnAnswerThatIsCancelledWhileQueuedIsNeverSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, far, _ := start(t, echo)

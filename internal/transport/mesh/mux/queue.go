@@ -104,6 +104,19 @@ func (q *queue) insert(f *outgoing, class peer.Class) {
 	list.bytes += f.length + FrameOverheadBytes
 }
 
+// all yields each frame, which may then be removed.
+func (q *queue) all(yield func(*outgoing) bool) {
+	for class := range q.lists {
+		for f := q.lists[class].head; f != nil; {
+			next := f.next
+			if !yield(f) {
+				return
+			}
+			f = next
+		}
+	}
+}
+
 // withdraw removes f, and reports true, if none of it has been taken.
 func (q *queue) withdraw(f *outgoing) bool {
 	if !f.queued || f.isBegun() {

@@ -128,6 +128,9 @@ func (b *Box) Send(to roster.Box, m peer.Message) {
 	}()
 }
 
+// Withdraw implements peer.Network. Here every notice leaves at once.
+func (b *Box) Withdraw(roster.Box, peer.Kind, func([16]byte) bool) [][16]byte { return nil }
+
 func (b *Box) notice(from roster.Member, m peer.Message) {
 	b.world.mu.Lock()
 	h := b.inline[m.Kind]
