@@ -15,7 +15,7 @@ What is left: an answer can't be shorter than one signed run of its sender's log
 `TestAThiefCannotPlayBackAnOpinion` in `internal/ledger`; `TestABoxThatHasHeardThatItIsBehindServesNoOldVersion` in `internal/read/delivery`.
 
 **Cost.** A new field in a poll, and a new kind of message. After a cut, catching up takes up to seven more round trips. A box that gets neither
-entries nor an opinion for 9 s now serves a version that may be old, marked stale, where it refused; three tests' expectations changed with that.
+entries nor an opinion for 9 s now serves a version that may be old, marked stale, where it refused; three tests' expectations changed with that. That [served closed buckets](late-box-serves-a-closed-bucket-after-its-hold.md), and was taken back.
 
 **Attack.** An independent check read what an opinion covers for rules, fallbacks, origins and private buckets. It found no way to private bytes or to an
 unmarked old version, but [needless refusals](opinion-too-blunt.md). A thief can still take all the places for questions at an ordinary parent, and

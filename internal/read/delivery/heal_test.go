@@ -87,9 +87,14 @@ func TestABoxThatHasHeardThatItIsBehindServesNoOldVersion(t *testing.T) {
 			t.Errorf("just started, and stuck, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
 		}
 		late.awake.Store(int64(9 * time.Second))
-		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait < version.VisibleIn-time.Second || o.wait >= version.VisibleIn {
-			t.Errorf("with neither entries nor an opinion to be had, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
+		if o := r.try("c0", api.Query{Name: "b/map"}); !refusedFor(o, object.NotNow) || o.wait < version.VisibleIn-time.Second || o.wait >= version.VisibleIn {
+			t.Errorf("with neither entries nor an opinion to be had, it answered with version %d after %v (%v)", o.Record.Version, o.wait, o.err)
 		}
+		time.AfterFunc(5*time.Second, func() { late.advertised.Store(0) })
+		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || !o.Stale || o.wait >= version.VisibleIn {
+			t.Errorf("cut off again, it served version %d after %v (stale %v)", o.Record.Version, o.wait, o.Stale)
+		}
+		late.advertised.Store(uint64(newest.Version))
 		late.opinion.Store(int64(version.Unchanged))
 		if o := r.get("c0", "b/map"); o.Record.Version != old.Version || o.wait > 0 {
 			t.Errorf("told that the name had not changed, it served version %d after %v", o.Record.Version, o.wait)

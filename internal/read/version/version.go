@@ -324,10 +324,11 @@ func (e Evidence) isSpared(q Query, c Catalog) bool {
 	return isAnswered && max(q.Version, q.MinVersion, q.MinPosition) <= c.Position()
 }
 
-// knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or it is
-// being answered and is too starved or crowded to ask. Any other box that can't catch up is as good as cut off, and serves as in a cut.
+// knowsBetter reports whether a box that has waited in vain must refuse: it has been told that what it has is old, or newer
+// entries are in reach and nobody has vouched for the read. Those may have replaced the name, or closed its bucket.
 func (e Evidence) knowsBetter(position object.Version) bool {
-	return e.Opinion == Changed || e.IsUnanswered || e.Starved && e.Advertised > position
+	isVouchedFor := (e.ByExcerpt || e.Opinion == Unchanged) && !e.Starved
+	return e.Opinion == Changed || e.IsUnanswered || e.Advertised > position && !isVouchedFor
 }
 
 func (e Evidence) catchUp(position, to object.Version) Step {

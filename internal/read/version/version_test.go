@@ -125,8 +125,8 @@ func TestScripts(t *testing.T) {
 			{func(r *read) { r.Advertised = 3 }, "wait"}, {isTold(Unchanged), "serve 2 stale"}, {misses(2), "wait"}, {after(9 * s), "seek 2"}}},
 		"and for one that has, no longer than the promise": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{isTold(Changed), "wait"}, {after(10 * s), "not now"}}},
-		"one that gets neither entries nor an opinion is as good as cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
-			{after(8 * s), "wait"}, {after(9 * s), "serve 1 stale"}}},
+		"one that gets neither entries nor an opinion refuses, until it is cut off": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
+			{after(8 * s), "wait"}, {after(9 * s), "not now"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
 		"nor for what proves not to be had": {read{Query: Query{}, Evidence: behind(time.Hour), history: "p"}, []line{
 			{begins, "wait"}, {func(r *read) { r.Advertised = 0 }, "serve 1 stale"}}},
 		"a box that has just started owes no new version": {read{Query: Query{}, Evidence: behind(s), history: "p"}, []line{
