@@ -22,6 +22,8 @@ const (
 	reservationLife = time.Minute
 	// maxReservations bounds the open files. Beyond it a publisher goes by the room that is reported.
 	maxReservations = 1024
+	// reservationRounds bounds the search for room that comes and goes.
+	reservationRounds = 8
 )
 
 // A reservation is part of a survey. It is for an upload of so many bytes, or ends that if there are none.
@@ -99,39 +101,53 @@ func (k *TrustedHolder) reserveFirstCopy(ctx context.Context, draft object.Recor
 	if k.mayGoUnkept(draft) {
 		return "", nil
 	}
-	candidates, err := k.findRoom(ctx, draft)
-	if err != nil {
-		return "", err
-	}
 	wanted := reservation{Upload: draft.Upload, Size: draft.Size, IsStaged: draft.Staged}
-	others := slices.DeleteFunc(candidates, func(m roster.Member) bool { return m.Box == k.self.Box })
-	boxes := k.promptFirst(custody.RankTrustedHolders(others, reservationKey(draft.Upload)))
-	var blocked sync.Map // has the boxes whose trash is in the way
-	winner, _, losers := k.race(ctx, boxes, 0, func(ctx context.Context, box roster.Box) outcome {
-		reply, _ := k.ask(ctx, box, survey{Reserve: wanted}) // ask notes a failure
-		if reply.IsTrashInTheWay {
-			blocked.Store(box, true)
+	var isBlocked sync.Map // has each box that is not worth asking again, and whether its trash is in the way
+	isAnswered := func(m roster.Member) bool {
+		_, isKnown := isBlocked.Load(m.Box)
+		return isKnown || m.Box == k.self.Box
+	}
+	mayTakeIt := func(m roster.Member) bool {
+		blocked, _ := isBlocked.Load(m.Box)
+		return blocked != true && (m.Box != k.self.Box || !k.isTrashInTheWay(wanted))
+	}
+	for range reservationRounds {
+		candidates, err := k.findRoom(ctx, draft) // by what they have just said, which may be of room that was thought to be taken
+		if err != nil {
+			return "", err
 		}
+		unasked := slices.DeleteFunc(slices.Clone(candidates), isAnswered)
+		if len(unasked) == 0 && slices.ContainsFunc(candidates, mayTakeIt) {
+			return "", nil
+		}
+		if len(unasked) == 0 {
+			return "", store.ErrTrashInTheWay
+		}
+		if winner := k.reserveAtAny(ctx, unasked, wanted, &isBlocked); winner != "" {
+			return winner, nil
+		}
+	}
+	return "", object.Refuse(object.NotNow, "other uploads keep taking the trusted boxes' last room: try again")
+}
+
+// reserveAtAny gives the one of some trusted holders that has set room aside, if any has. It notes
+// in isBlocked those that don't answer, or have the room and set none aside.
+func (k *TrustedHolder) reserveAtAny(ctx context.Context, holders []roster.Member, wanted reservation, isBlocked *sync.Map) roster.Box {
+	boxes := k.promptFirst(custody.RankTrustedHolders(holders, reservationKey(wanted.Upload)))
+	winner, _, losers := k.race(ctx, boxes, 0, func(ctx context.Context, box roster.Box) outcome {
+		reply, err := k.ask(ctx, box, survey{Reserve: wanted})
 		if reply.IsReserved {
 			return kept
+		}
+		if err != nil || reply.Room >= k.shelf.budget.Footprint(wanted.Size) {
+			isBlocked.Store(box, reply.IsTrashInTheWay)
 		}
 		return declined
 	})
 	for _, box := range losers {
-		go k.endReservation(ctx, box, draft.Upload)
+		go k.endReservation(ctx, box, wanted.Upload)
 	}
-	if winner != "" {
-		return winner, nil
-	}
-	candidates, err = k.findRoom(ctx, draft) // by what they have just said
-	mayTakeIt := func(m roster.Member) bool {
-		_, isBlocked := blocked.Load(m.Box)
-		return !isBlocked && (m.Box != k.self.Box || !k.isTrashInTheWay(wanted))
-	}
-	if err == nil && !slices.ContainsFunc(candidates, mayTakeIt) {
-		return "", store.ErrTrashInTheWay
-	}
-	return "", err
+	return winner
 }
 
 // reservationKey orders the trusted holders for an upload, which has no version yet.
