@@ -229,14 +229,14 @@ func (m *model) judge() (deleted int) {
 	hadCopies := map[*file]int{}
 	for _, b := range m.trusted() {
 		now, _ := m.look(b)
-		own, gone := m.takeChanges(b)
+		own, gone, forRepair := m.takeChanges(b)
 		for f := range own.where(func(f *file) bool { return !m.was[b].trash[f] }) {
 			arrived[f]++
 		}
 		for f := range m.was[b].copies {
 			hadCopies[f]++
 		}
-		m.judgeDeletions(b, now, own, gone)
+		m.judgeDeletions(b, now, own, gone, forRepair)
 		deleted += len(gone)
 		m.mostBytes[b] = max(m.mostBytes[b], min(own.with(now.trash).asTrash().bytes, m.mostShare(b, now)))
 		m.was[b] = now
@@ -251,12 +251,14 @@ func (m *model) judge() (deleted int) {
 }
 
 // takeChanges gives what a box's trash had at the last judgement or has had of its own copies since,
-// and what has been deleted from it.
-func (m *model) takeChanges(b *box) (own, gone fileSet) {
+// and what has been deleted from it. forRepair is the part of that which went while another box was
+// off, and this one's disk had no room for one of its readable files.
+func (m *model) takeChanges(b *box) (own, gone, forRepair fileSet) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	own = m.was[b].trash.with(nil)
 	gone = fileSet{}
+	forRepair = fileSet{}
 	for _, at := range b.renamed {
 		if f := m.fileAt(at); f != nil && f.state == byRule {
 			own[f] = true
@@ -265,15 +267,26 @@ func (m *model) takeChanges(b *box) (own, gone fileSet) {
 	for _, at := range b.removed {
 		if f := m.fileAt(at); f != nil && path.Dir(at) == "released" {
 			gone[f] = true
+			if m.wasOff != nil && b != m.wasOff && b.freeAtRemoval[at] < m.was[m.wasOff].readable.largest() {
+				forRepair[f] = true
+			}
 		}
 	}
 	b.renamed = nil
 	b.removed = nil
-	return own, gone
+	return own, gone, forRepair
+}
+
+func (set fileSet) largest() (bytes int64) {
+	for f := range set {
+		bytes = max(bytes, f.rec.Size)
+	}
+	return bytes
 }
 
 // judgeDeletions allows only whole versions to go, and no more than readable copies left no room for.
-func (m *model) judgeDeletions(b *box, now holdings, own, gone fileSet) {
+// A repair may take the trash's room though unfinished uploads have the rest.
+func (m *model) judgeDeletions(b *box, now holdings, own, gone, forRepair fileSet) {
 	m.t.Helper()
 	had := own.with(now.trash).with(gone)
 	// Another box's file, which a power cut left with no note as it came, is replaced.
@@ -292,7 +305,8 @@ func (m *model) judgeDeletions(b *box, now holdings, own, gone fileSet) {
 		}
 		isNeeded = isNeeded || (couldFit(f) || isJudgedApart) && !left.with(had.of(f.version)).asTrash().fitsIn(leastShare)
 	}
-	if lost := gone.where(couldFit); len(lost) > 0 && !isNeeded {
+	lost := gone.where(func(f *file) bool { return couldFit(f) && len(forRepair.of(f.version)) == 0 })
+	if len(lost) > 0 && !isNeeded {
 		m.t.Fatalf("%s deleted %+v from its trash, and has %+v, where it may have %+v", b.Box, lost.asTrash(), left.asTrash(), leastShare)
 	}
 	for f := range own {

@@ -51,6 +51,8 @@ type box struct {
 	mu sync.Mutex
 	// renamed and removed have the paths that have been, since the last judgement.
 	renamed, removed []string
+	// freeAtRemoval has the bytes that were free as each of the latter went.
+	freeAtRemoval map[string]int64
 }
 
 func startNetwork(t *testing.T, seed uint64, dir string, ordinary int, inodes int64) *network {
@@ -58,7 +60,7 @@ func startNetwork(t *testing.T, seed uint64, dir string, ordinary int, inodes in
 	for i := range trustedBoxes + ordinary {
 		name := fmt.Sprint("s", i)
 		m := roster.Member{Box: roster.Box(name + "-0"), Site: roster.Site(name), Trusted: i < trustedBoxes, DiskBytes: diskBytes}
-		b := &box{Member: m, dir: filepath.Join(dir, name), disk: storetest.New(2 * diskBytes)}
+		b := &box{Member: m, freeAtRemoval: map[string]int64{}, dir: filepath.Join(dir, name), disk: storetest.New(2 * diskBytes)}
 		b.disk.Before(b.noteChange)
 		n.boxes = append(n.boxes, b)
 	}
@@ -93,6 +95,8 @@ func (b *box) noteChange(op, path string) {
 		b.renamed = append(b.renamed, path)
 	case "remove":
 		b.removed = append(b.removed, path)
+		usage := b.budget.Usage()
+		b.freeAtRemoval[path] = usage.Limit - usage.Floor - usage.Kept
 	}
 }
 
