@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net"
+	"strings"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -29,8 +30,7 @@ func (c *call) followDownload(answer *api.Answer) error {
 	if c.isPinned() || !answer.Stale && c.staleStarts.Len() == 0 {
 		return nil
 	}
-	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
-	key := object.Sum([]byte(address + "\n" + c.r.UserAgent() + "\n" + string(c.name)))
+	key := c.downloadKey()
 	root, isKnown := c.staleStarts.Get(key)
 	isLater := c.asksForLaterRange()
 	switch {
@@ -42,4 +42,12 @@ func (c *call) followDownload(answer *api.Answer) error {
 		c.staleStarts.Remove(key)
 	}
 	return nil
+}
+
+// downloadKey is the same for all of a client's reads of a name. A proxy's clients differ by the address that it passes on.
+// That is only the request's word, so its connection's address counts too.
+func (c *call) downloadKey() object.Hash {
+	address, _, _ := net.SplitHostPort(c.r.RemoteAddr)
+	forwardedFor, _, _ := strings.Cut(c.r.Header.Get("X-Forwarded-For"), ",")
+	return object.Sum([]byte(strings.Join([]string{address, forwardedFor, c.r.UserAgent(), string(c.name)}, "\n")))
 }

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"harborline.example/tidewater/internal/api"
 	"harborline.example/tidewater/internal/frontend/s3"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A cutReader has only the version before a name's newest in reach, while its cut lasts.
@@ -99,6 +101,35 @@ func TestADownloadThatBeganWithAStandInGetsNoBareRangeOfTheNewestAfterTheHeal(t 
 	d.gets(412, "", "GET", "Range", "bytes=2-")
 	d.gets(200, d.newTag, "GET")
 	d.gets(206, d.newTag, "GET", "Range", "bytes=2-")
+}
+
+func TestAStaleStartBehindAProxyRefusesNoOtherClientAndNoOtherEndsIt(t *testing.T) {
+	const client = "X-Forwarded-For"
+	d := newDownload(t)
+	d.isCut.Store(true)
+	d.gets(200, d.oldTag, "GET", client, "192.0.2.1, 10.0.0.1")
+	d.isCut.Store(false)
+	d.gets(206, d.newTag, "GET", "Range", "bytes=2-", client, "192.0.2.2, 10.0.0.1")
+	d.gets(200, d.newTag, "GET", client, "192.0.2.2, 10.0.0.1")
+	d.gets(412, "", "GET", "Range", "bytes=2-", client, "192.0.2.1, 10.0.0.2")
+}
+
+func TestKnownIssueAStaleStartRefusesNoOtherClientThatLooksTheSame(t *testing.T) {
+	d := newDownload(t)
+	d.isCut.Store(true)
+	d.gets(200, d.oldTag, "GET")
+	d.isCut.Store(false)
+	request := must(http.NewRequestWithContext(d.ctx, "GET", d.server.URL+"/clips/tiles", nil))
+	request.Header.Set("Range", "bytes=2-")
+	request.Close = true
+	another := &http.Client{Transport: d.server.Client().Transport.(*http.Transport).Clone()}
+	answer := must(another.Do(request))
+	answer.Body.Close()
+	var symptom error
+	if answer.StatusCode == http.StatusPreconditionFailed {
+		symptom = errors.New("another client's range got 412")
+	}
+	knownbug.Expect(t, "stale-start-refuses-a-client-that-looks-the-same", symptom)
 }
 
 func TestADownloadToolWithNoKeyGetsNoBareLaterRangeOfAnOverwrittenName(t *testing.T) {
