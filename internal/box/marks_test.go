@@ -14,6 +14,7 @@ import (
 
 	"harborline.example/tidewater/internal/auth/access"
 	"harborline.example/tidewater/internal/client"
+	"harborline.example/tidewater/internal/sys/knownbug"
 )
 
 // A forward sends the request that a proxy has in hand to a box.
@@ -122,4 +123,24 @@ func TestAWriteThatAProxyHoldsUndoesNoLaterOneOfItsClients(t *testing.T) {
 			t.Errorf("the later put of %s got %v, and then the one that was given up got %d", name, err, status)
 		}
 	}
+}
+
+func TestKnownIssueAWriteThatAProxyHoldsUndoesNoLaterOneOfAnotherClients(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.publish("quay-1", "live/score", []byte("0-0"))
+	held := make(chan forward, 1)
+	c := n.proxy("", func(to forward) *http.Response {
+		held <- to
+		return &http.Response{StatusCode: http.StatusGatewayTimeout, Body: http.NoBody}
+	})
+	if _, err := putText(t.Context(), c, "live/score", "1-0", client.PutOptions{}); !errors.Is(err, client.ErrUnsure) {
+		t.Fatalf("the first put got %v", err)
+	}
+	n.publish("quay-1", "live/score", []byte("2-0"))
+	var symptom error
+	if (<-held)("depot-1").StatusCode == http.StatusCreated {
+		symptom = errors.New("the put that was given up replaced the later one")
+	}
+	knownbug.Expect(t, "proxy-hides-an-abandoned-write", symptom)
 }

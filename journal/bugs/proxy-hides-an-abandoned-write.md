@@ -12,5 +12,6 @@
 A proxy that delays the whole request defeats even a box that never raises a fence. Only the client can tell them apart, by `If-Match`.
 
 **Test.** `TestAWriteThatHasStalledForFiveSecondsUndoesNoLaterOne` in `internal/api/writes`. `TestAWriteWhoseConnectionStaysOpenMayReplaceARivalOfItsFirstSecond` shows the limit.
+`TestKnownIssueAWriteThatAProxyHoldsUndoesNoLaterOneOfAnotherClients` in `internal/box` is expected to fail.
 
 **Cost.** A timer for each put. One that stalls gets 503 if a rival comes first, though its client waits.
