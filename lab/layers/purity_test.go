@@ -4,6 +4,7 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"maps"
 	"path"
 	"path/filepath"
 	"slices"
@@ -36,6 +37,11 @@ func TestTheRulesTouchNoNetworkDiskOrClock(t *testing.T) {
 		allowed["harborline.example/tidewater/internal/"+name] = nil
 	}
 	for _, name := range pure {
+		allowed := maps.Clone(allowed)
+		if name == "read/fetch/machine" { // several goroutines keep its tally
+			allowed["sync"] = []string{"Map"}
+			allowed["sync/atomic"] = []string{"Int64", "Uint64"}
+		}
 		files, _ := filepath.Glob("../../internal/" + name + "/*.go")
 		if len(files) == 0 {
 			t.Errorf("there is no package %s", name)

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"container/list"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,14 +24,40 @@ const (
 	slowClient = 250 * time.Millisecond
 )
 
-// readAhead is the pool. It changes only under the Fetcher's lock.
+// readAhead is the pool.
 type readAhead struct {
 	chunks atomic.Int64
+
+	mu sync.Mutex
 	// atClients has the streams that hold chunks while they wait for their clients, the longest first.
 	atClients list.List
 }
 
 func (r *readAhead) isFull() bool { return r.chunks.Load() > boxReadAheadChunks }
+
+func (r *readAhead) list(s *stream) *list.Element {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.atClients.PushBack(s)
+}
+
+// unlist does nothing to a stream that takeSlowest has taken.
+func (r *readAhead) unlist(place *list.Element) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.atClients.Remove(place)
+}
+
+// takeSlowest unlists the stream that has waited longest for its client, if that is slow.
+func (r *readAhead) takeSlowest(now time.Duration) *stream {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := r.atClients.Front()
+	if first == nil || !first.Value.(*stream).hasSlowClient(now) {
+		return nil
+	}
+	return r.atClients.Remove(first).(*stream)
+}
 
 // ReadAheadBytes is the most that the chunks in the pool can take.
 func (f *Fetcher) ReadAheadBytes() int64 { return f.ahead.chunks.Load() * object.ChunkBytes }
@@ -44,6 +71,11 @@ type share struct {
 	// reach is how many chunks a stream that has lost its share may hold. It grows by one for each
 	// that the client takes promptly. It is zero for any other stream.
 	reach atomic.Int32
+}
+
+// hasSlowClient needs the stream's lock, or the pool's while the stream is listed.
+func (s *share) hasSlowClient(now time.Duration) bool {
+	return s.leftAt != 0 && now-s.leftAt >= slowClient
 }
 
 func (s slot) takesMemory() bool { return s.pending || s.result.Data != nil }
@@ -67,9 +99,9 @@ func (s *stream) goToClientLocked() {
 	if !s.client {
 		return
 	}
-	s.leftAt = time.Since(s.f.born)
+	s.leftAt = s.f.now()
 	if s.held > 0 {
-		s.place = s.f.ahead.atClients.PushBack(s)
+		s.place = s.f.ahead.list(s)
 	}
 }
 
@@ -77,7 +109,7 @@ func (s *stream) goToClientLocked() {
 func (s *stream) returnLocked() {
 	s.unlistLocked()
 	if reach := s.reach.Load(); reach > 0 && s.leftAt != 0 {
-		if time.Since(s.f.born)-s.leftAt < slowClient {
+		if s.f.now()-s.leftAt < slowClient {
 			s.reach.Store(min(reach+1, readAheadChunks))
 		} else {
 			s.reach.Store(1)
@@ -88,32 +120,40 @@ func (s *stream) returnLocked() {
 
 func (s *stream) unlistLocked() {
 	if s.place != nil {
-		s.f.ahead.atClients.Remove(s.place)
+		s.f.ahead.unlist(s.place)
 		s.place = nil
 	}
 }
 
 // dropLocked lets go of all that a stream holds, and calls off what nobody else waits for.
-func (s *stream) dropLocked() {
+func (s *stream) dropLocked(step *machine.Step) {
 	s.unlistLocked()
 	for i, old := range s.slots {
-		s.f.machine.Leave(s, s.rec.Version, s.next+i)
+		step.Leave(s, s.next+i)
 		if old.takesMemory() {
 			old.result.Ref.Release()
 			s.setLocked(i, slot{isDropped: true})
 		}
 	}
-	s.f.machine.Leave(s, s.rec.Version, machine.ChunkHashes)
+	step.Leave(s, machine.ChunkHashes)
 }
 
-// reclaimLocked takes the shares of slow clients' streams, until the pool has room for a full window.
-func (f *Fetcher) reclaimLocked(now time.Duration) {
-	for f.ahead.chunks.Load() > boxReadAheadChunks-readAheadChunks && f.ahead.atClients.Len() > 0 {
-		s := f.ahead.atClients.Front().Value.(*stream)
-		if now-s.leftAt < slowClient {
+// reclaim takes the shares of slow clients' streams, until the pool has room for a full window.
+func (f *Fetcher) reclaim() {
+	for f.ahead.chunks.Load() > boxReadAheadChunks-readAheadChunks {
+		s := f.ahead.takeSlowest(f.now())
+		if s == nil {
 			return
 		}
-		s.dropLocked()
+		f.step(s.rec.Version, s.dropIfStillSlow)
+	}
+}
+
+func (s *stream) dropIfStillSlow(step *machine.Step) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hasSlowClient(s.f.now()) {
+		s.dropLocked(step)
 		s.reach.Store(1)
 	}
 }
@@ -121,7 +161,7 @@ func (f *Fetcher) reclaimLocked(now time.Duration) {
 // mostAhead is the most chunks that the pool allows a stream to have asked for.
 func (s *stream) mostAhead() int {
 	if s.f.ahead.isFull() {
-		s.f.step(s.f.reclaimLocked)
+		s.f.reclaim()
 	}
 	return s.allowance()
 }

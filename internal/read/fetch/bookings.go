@@ -39,6 +39,6 @@ func (f *Fetcher) booked(from roster.Member, m peer.Message) {
 	if from.Site == f.self.Site {
 		f.mu.Lock() // it makes no room, so it needs no step
 		defer f.mu.Unlock()
-		f.machine.Booked(b, time.Since(f.born))
+		f.machine.Booked(b, f.now())
 	}
 }

@@ -3,11 +3,12 @@
 // A miss takes one or two hops. It goes to the site-mate that leads the piece, so that a chunk crosses the uplink once
 // however many boxes want it, and the lead goes to the copy that should answer soonest. Each hop is one request,
 // answered by a stream of chunks. Package machine decides whom to ask, and when, and verifies what comes.
-// This package feeds it events and carries out its effects, on whichever goroutine brought the event.
+// This package feeds it events and carries out its effects, on whichever goroutine brought the event: see steps.go.
 package fetch
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/custody/keep"
@@ -20,13 +21,9 @@ import (
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/barge"
 	"harborline.example/tidewater/internal/sys/buffer"
-	"harborline.example/tidewater/internal/sys/sleep"
 	"harborline.example/tidewater/internal/transport/liveness"
 	"harborline.example/tidewater/internal/transport/peer"
 )
-
-// handshakeTrips is what a new connection costs before it can carry a request.
-const handshakeTrips = 2
 
 // A Catalog is what fetch needs of the ledger.
 type Catalog interface {
@@ -90,12 +87,13 @@ type Fetcher struct {
 	life context.Context
 	stop context.CancelFunc
 
-	// mu is held for one step of the machine, which never blocks.
-	mu       barge.Mutex
-	machine  *machine.Machine
-	requests requests
-	alarm    sleep.Alarm
-	wake     time.Duration // when the alarm rings, or zero
+	stripes [stripeCount]stripe
+	batches sync.Pool
+
+	// mu is the machine's lock. A miss takes it only if it crosses the uplink, or is late.
+	mu      barge.Mutex
+	machine *machine.Machine
+	alarm   alarm
 }
 
 // New makes a Fetcher, and has it answer other boxes.
@@ -103,9 +101,11 @@ func New(cfg Config) *Fetcher {
 	f := &Fetcher{Config: cfg, self: cfg.Net.Self(), born: time.Now().Add(-time.Nanosecond)}
 	f.crowd = newCrowd(f.speed)
 	f.life, f.stop = context.WithCancel(context.Background())
-	f.machine = machine.New(view{f})
+	f.machine = machine.New(view{f}, &f.mu)
 	f.alarm.Ring = f.tick
+	f.batches.New = func() any { return &batch{f: f, step: f.machine.NewStep()} }
 	cfg.Net.Handle(peer.KindAskChunks, f.serve)
+	cfg.Net.HandleInline(peer.KindCallOff, f.calledOff)
 	cfg.Net.HandleInline(peer.KindChunkData, f.arrived)
 	cfg.Net.HandleInline(peer.KindNoChunks, f.refused)
 	cfg.Net.HandleInline(peer.KindTurnedBack, f.turnedBack)
@@ -120,216 +120,11 @@ func (f *Fetcher) Run(ctx context.Context) {
 	f.stop()
 }
 
-// A waiter is anything on this box that waits for chunks. deliver is called under the Fetcher's lock.
-type waiter interface{ deliver(machine.Result) }
-
-// step gives the machine an event, and carries out the effects.
-func (f *Fetcher) step(event func(now time.Duration)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now := time.Since(f.born)
-	event(now)
-	f.machine.LimitSpeed(f.Catalog.Roster().Venue(f.self.Site).UplinkBytesPerSecond(), now)
-	f.machine.NoteLag(f.Clock.Lag())
-	effects := f.machine.Flush(now)
-	for _, ask := range effects.Asks {
-		if ask.To.Role == machine.Feeder {
-			go f.askFeeder(ask)
-		} else {
-			f.askLocked(ask)
-		}
-	}
-	f.requests.send(f.Net)
-	for _, r := range effects.Results {
-		if relay, ok := r.Waiter.(machine.Relay); ok {
-			f.answer(relay, r)
-		} else {
-			r.Waiter.(waiter).deliver(r)
-		}
-	}
-	// A chunk is in the cache before the lock is let go, so nobody finds it neither there nor on its way.
-	for _, a := range effects.Arrivals {
-		if a.Chunk == machine.ChunkHashes {
-			f.Cache.NoteChunkHashes(a.Record, a.Data)
-		} else {
-			f.Placement.Offer(a.Record, a.Chunk, buffer.Bytes{Data: a.Data, Ref: a.Ref}, a.ChunkHashes, a.Uplink)
-		}
-	}
-	for _, box := range effects.Probes {
-		f.Net.Probe(box)
-	}
-	if effects.Report != nil {
-		f.tellMates(peer.Message{Kind: peer.KindUplinkQueue, Class: peer.Urgent, Tag: reportTag(effects.Report)})
-	}
-	for _, b := range effects.Bookings {
-		f.book(b)
-	}
-	for _, s := range effects.Searches {
-		go f.search(s)
-	}
-	clear(effects.Results)
-	clear(effects.Arrivals)
-	if effects.Wake != f.wake && f.life.Err() == nil {
-		f.wake = effects.Wake
-		if f.wake == 0 {
-			f.alarm.Clear()
-		} else {
-			f.alarm.Set(f.wake - now)
-		}
-	}
-}
-
-// askLocked adds a request to those that leave at the end of the step.
-func (f *Fetcher) askLocked(ask machine.Ask) {
-	f.requests.add(ask.To, run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: ask.To.Role})
-}
-
-func (f *Fetcher) tick() {
-	f.step(func(now time.Duration) {
-		f.wake = 0
-		f.machine.Tick(now)
-	})
-}
-
-func (f *Fetcher) search(s machine.Search) {
-	boxes, err := f.Locator.Find(f.life, locate.Want{Record: s.Record, Span: s.Record.ChunkSpan(s.Chunk), Also: s.Pointed, Failed: s.Failed})
-	sources := f.describe(nil, boxes, machine.NoReferral)
-	if err == nil && len(sources) == 0 {
-		err = object.Refuse(object.NotNow, "the box that has it is not yet known here; try again")
-	}
-	f.step(func(now time.Duration) { f.machine.Found(s, sources, err, now) })
-}
-
-func (f *Fetcher) arrived(from roster.Member, m peer.Message) {
-	version, chunk, fetched := parseTag(m.Tag)
-	c := machine.Chunk{
-		From:    from.Box,
-		Version: version,
-		Chunk:   chunk,
-		Data:    m.Body,
-		Hash:    object.Sum(m.Body),
-		Fetched: fetched != 0,
-	}
-	// ChunkHashes are kept and shared without counting, so their buffer is left to the collector.
-	if chunk != machine.ChunkHashes {
-		c.Ref = m.Ref
-		defer m.Ref.Release()
-	}
-	f.step(func(now time.Duration) { f.machine.Arrived(c, now) })
-}
-
-func (f *Fetcher) refused(from roster.Member, m peer.Message) {
-	version, chunk, code := parseTag(m.Tag)
-	why := machine.Refusal(code)
-	boxes := parseBoxes(m.Body)
-	role := machine.Holder
-	if why == machine.Crowded {
-		role = machine.Referred
-	}
-	instead := f.describe(nil, boxes, role)
-	f.step(func(time.Duration) {
-		if rec, asked := f.machine.Refused(from.Box, version, chunk, why, instead); asked && why == machine.Absent && chunk != machine.ChunkHashes {
-			f.Scent.Forget(rec.PieceOf(chunk), from.Box)
-		}
-	})
-}
-
-// turnedBack takes a request that did not reach its box, because that or a relay is late. The box
-// is asked again if no other will do.
-func (f *Fetcher) turnedBack(from roster.Member, m peer.Message) {
-	runs, _ := parseRuns(m.Body) // one that is malformed has none
-	f.step(func(time.Duration) {
-		for _, r := range runs {
-			for chunk := r.first; chunk < r.first+r.count; chunk++ {
-				f.machine.Refused(from.Box, r.version, chunk, machine.Crowded, nil)
-			}
-		}
-	})
-}
-
-func (f *Fetcher) reported(from roster.Member, m peer.Message) {
-	if from.Site == f.self.Site {
-		f.step(func(now time.Duration) { f.machine.Reported(parseReport(m.Tag), now) })
-	}
-}
-
-// A view is how the machine sees the rest of the box.
-type view struct{ *Fetcher }
-
-func (v view) Starved() bool { return v.Clock.Starved() }
-
-func (v view) BoxesInSite() int { return max(1, len(v.Catalog.Roster().In(v.self.Site))) }
-
-func (v view) Contact(box roster.Box) machine.Contact {
-	link := v.Net.Link(box)
-	return machine.Contact{
-		Heard:     v.machineTime(link.Heard),
-		Suspect:   link.Suspect,
-		MayAnswer: (link.Warm || link.Shared) && link.Ignored.IsZero(),
-		Slow:      link.Slow,
-		Service:   link.Service,
-	}
-}
-
-func (v view) Arriving(box roster.Box) time.Duration { return v.machineTime(v.Net.Arriving(box)) }
+// now is the time as the machine counts it.
+func (f *Fetcher) now() time.Duration { return time.Since(f.born) }
 
 // machineTime is a moment as the machine counts it. The zero time is zero.
 func (f *Fetcher) machineTime(t time.Time) time.Duration { return max(0, t.Sub(f.born)) }
-
-// Sources has the site's floor holders first, then any Feeder, then its leads. A site with a floor copy needs neither.
-func (v view) Sources(rec object.Record, chunk int) []machine.Source {
-	if trustedHolder, ok := v.Locator.Rescuer(rec); ok { // or each chunk would have to find out again
-		return v.describe(nil, []roster.Box{trustedHolder}, machine.Holder)
-	}
-	sources := v.describe(make([]machine.Source, 0, 8), v.Locator.Holders(rec), machine.Holder)
-	sources = v.withFeeder(sources, &rec)
-	for _, m := range v.Scent.Leads(rec.Name, rec.PieceOf(chunk).Index) {
-		sources = v.describe(sources, []roster.Box{m.Box}, machine.Lead)
-	}
-	return v.describe(sources, v.Scent.Nearby(rec, chunk), machine.Holder)
-}
-
-// describe appends boxes to sources, but for this one and any that are not enrolled.
-func (f *Fetcher) describe(sources []machine.Source, boxes []roster.Box, role machine.Role) []machine.Source {
-	members := f.Catalog.Roster()
-	insideSite, _ := f.Net.RTT(f.self.Site)
-	for _, box := range boxes {
-		m, ok := members.Lookup(box)
-		if !ok || box == f.self.Box {
-			continue
-		}
-		s := machine.Source{Box: box, Site: m.Site, Role: role, Mate: m.Site == f.self.Site}
-		s.RTT, ok = f.Net.RTT(m.Site)
-		if !ok && !s.Mate {
-			s.RTT = peer.UnmeasuredRTT
-		}
-		link := f.Net.Link(box)
-		s.RTT += link.Detour
-		if !link.Warm && link.Shared {
-			s.RTT += insideSite // at least one relay, at one end or the other
-		}
-		if !link.Warm && !link.Shared {
-			s.Setup = handshakeTrips * s.RTT
-			if m.Hidden() && !s.Mate {
-				s.Setup *= 2 // its home is dialled first
-			}
-		}
-		sources = append(sources, s)
-	}
-	return sources
-}
-
-// wantLocked has a waiter wait for a chunk, and for the ChunkHashes too if the box lacks them.
-func (f *Fetcher) wantLocked(w machine.Want, hashes object.ChunkHashes, now time.Duration) {
-	if hashes == nil && w.Chunk != machine.ChunkHashes {
-		first := w
-		first.Chunk = machine.ChunkHashes
-		first.Near = w.Chunk
-		first.Priority = machine.Start
-		f.machine.Want(first, nil, now)
-	}
-	f.machine.Want(w, hashes, now)
-}
 
 // Uplink gives the uplink's speed in bytes a second, and whether anything is waiting for room on it.
 func (f *Fetcher) Uplink() (speed float64, busy bool) {
@@ -348,19 +143,20 @@ func (f *Fetcher) speed() float64 {
 func (f *Fetcher) Backlog(began time.Time) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.machine.Backlog(f.machineTime(began), time.Since(f.born))
+	return f.machine.Backlog(f.machineTime(began), f.now())
 }
 
 // Queued reports whether the answer to a question, which was put to a box in another site, seems only to be waiting behind this site's chunks.
 func (f *Fetcher) Queued(box roster.Box, asked time.Time) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.machine.Queued(box, f.machineTime(asked), time.Since(f.born))
+	return f.machine.Queued(box, f.machineTime(asked), f.now())
+}
+
+// Save is Cache.Save for a version of which a reader has just been given a span. A chunk is offered to the cache before it goes to its reader.
+func (f *Fetcher) Save(rec object.Record, _ object.Span) (saved <-chan struct{}) {
+	return f.Cache.Save(rec.Version)
 }
 
 // Stats reports the counts.
-func (f *Fetcher) Stats() machine.Stats {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.machine.Stats
-}
+func (f *Fetcher) Stats() machine.Stats { return f.machine.Stats() }

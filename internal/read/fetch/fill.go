@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"context"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -14,17 +13,16 @@ import (
 // to placement or have failed, and reports whether any failed.
 func (f *Fetcher) Fill(ctx context.Context, lacks []placement.Lack, soon bool) (anyFailed bool) {
 	ended := make(chan object.ChunkSet, len(lacks))
-	f.step(func(now time.Duration) {
-		for _, lack := range lacks {
-			want := machine.Want{Record: lack.Record, Priority: machine.Background, Direct: true}
-			want.From = f.describe(nil, []roster.Box{lack.Mate}, machine.NoReferral)
-			if soon {
-				want.Priority = machine.Soon
-			}
-			chunks := object.ChunksIn(lack.Record.PieceSpan(lack.Piece).Length)
-			f.prefetchLocked(want, lack.Piece, chunks, func(failed object.ChunkSet) { ended <- failed }, now)
+	b := f.newBatch()
+	for _, lack := range lacks {
+		want := machine.Want{Record: lack.Record, Priority: machine.Background, Direct: true}
+		want.From = f.describe(nil, []roster.Box{lack.Mate}, machine.NoReferral)
+		if soon {
+			want.Priority = machine.Soon
 		}
-	})
+		b.prefetch(&want, lack.Piece, wholePiece, func(failed object.ChunkSet) { ended <- failed })
+	}
+	b.send()
 	for range lacks {
 		select {
 		case failed := <-ended:
@@ -33,6 +31,5 @@ func (f *Fetcher) Fill(ctx context.Context, lacks []placement.Lack, soon bool) (
 			return true
 		}
 	}
-	f.step(func(time.Duration) {}) // the step that ends a chunk offers it only afterwards
 	return anyFailed
 }

@@ -16,8 +16,8 @@ func (f *Fetcher) Follow(ctx context.Context, want locate.Want, patience time.Du
 	s.from = f.describe(nil, want.Also, machine.Holder)
 	s.patience = patience
 	s.fill()
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.goToClientLocked()
 	return s
 }

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"slices"
-	"time"
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/read/fetch/machine"
@@ -15,6 +14,9 @@ import (
 // withFeeder adds a version's Feeder, if it has one, to its holders. A site-mate that holds all of it comes first, unless this box does.
 func (f *Fetcher) withFeeder(holders []machine.Source, rec *object.Record) []machine.Source {
 	feeder := f.Orders.Feeder(rec)
+	if feeder == "" {
+		return holders
+	}
 	if feeder == f.self.Box {
 		return slices.Insert(holders, 0, machine.Source{Box: feeder, Site: f.self.Site, Role: machine.Feeder})
 	}
@@ -33,9 +35,11 @@ func (f *Fetcher) askFeeder(ask machine.Ask) {
 		f.Ordered(ask.To.Box, ask.Version, ask.Chunk, data, hashes)
 	case ask.To.Mate:
 		ask.To.Role = machine.Lead
-		f.step(func(time.Duration) { f.askLocked(ask) })
+		b := f.newBatch()
+		b.asks.add(ask)
+		b.send()
 	case f.Orders.Feeder(&rec) == "":
-		f.step(func(time.Duration) { f.machine.Unfed(ask.Version) })
+		f.step(ask.Version, (*machine.Step).Unfed)
 	}
 }
 
@@ -43,15 +47,23 @@ func (f *Fetcher) askFeeder(ask machine.Ask) {
 func (f *Fetcher) Ordered(from roster.Box, v object.Version, chunk int, data []byte, hashes object.ChunkHashes) {
 	sender, _ := f.Catalog.Roster().Lookup(from)
 	source := machine.Source{Box: from, Mate: sender.Site == f.self.Site}
-	f.step(func(now time.Duration) { f.machine.Fed(source, v, chunk, data, hashes, now) })
+	b := f.newBatch()
+	b.on(v, func() {
+		c := machine.Chunk{From: from, Chunk: chunk, Data: data}
+		if f.stripeOf(v).transfers[v] != nil { // otherwise nobody is waiting
+			c.Hash = object.Sum(data)
+		}
+		b.begin().Fed(source, c, hashes)
+	})
+	b.send()
 }
 
 // FetchUnsent gets a version that an order has failed to bring. It doesn't wait.
 func (f *Fetcher) FetchUnsent(rec object.Record) {
-	f.step(func(now time.Duration) {
-		f.machine.Unfed(rec.Version)
-		for piece := range rec.Pieces() {
-			f.prefetchLocked(machine.Want{Record: rec, Priority: machine.Soon}, piece, object.ChunksIn(rec.PieceSpan(piece).Length), func(object.ChunkSet) {}, now)
-		}
-	})
+	b := f.newBatch()
+	b.on(rec.Version, func() { b.begin().Unfed() })
+	for piece := range rec.Pieces() {
+		b.prefetch(&machine.Want{Record: rec, Priority: machine.Soon}, piece, wholePiece, func(object.ChunkSet) {})
+	}
+	b.send()
 }

@@ -1,7 +1,7 @@
 package fetch
 
 import (
-	"time"
+	"sync/atomic"
 
 	"harborline.example/tidewater/internal/object"
 	placement "harborline.example/tidewater/internal/placement/rules"
@@ -16,29 +16,29 @@ func (f *Fetcher) nextRange(rec object.Record, span object.Span) []placement.Pre
 	return f.Placement.Ranged(rec, span)
 }
 
-// expectLocked prefetches what nextRange gave. The requests leave with the read's own, and take the same way.
-func (f *Fetcher) expectLocked(rec object.Record, next []placement.Prefetch, now time.Duration) {
+// expect prefetches what nextRange gave. The requests leave with the read's own, and take the same way.
+func (b *batch) expect(rec *object.Record, next []placement.Prefetch) {
 	for _, p := range next {
-		f.prefetchLocked(machine.Want{Record: rec, Priority: machine.Soon}, p.Piece.Index, p.Chunks, func(object.ChunkSet) {}, now)
+		b.prefetch(&machine.Want{Record: *rec, Priority: machine.Soon}, p.Piece.Index, p.Chunks, func(object.ChunkSet) {})
 	}
 }
 
 // Prefetch brings chunks of a piece into the site, and offers them to placement. It doesn't wait.
 // Unless they are wanted soon, they give way to every read. done is called at the end, and must not block.
 func (f *Fetcher) Prefetch(rec object.Record, piece int, chunks object.ChunkSet, soon bool, done func(failed object.ChunkSet)) {
-	priority := machine.Background
+	want := machine.Want{Record: rec, Priority: machine.Background}
 	if soon {
-		priority = machine.Soon
+		want.Priority = machine.Soon
 	}
-	f.step(func(now time.Duration) {
-		f.prefetchLocked(machine.Want{Record: rec, Priority: priority}, piece, chunks, done, now)
-	})
+	b := f.newBatch()
+	b.prefetch(&want, piece, chunks, done)
+	b.send()
 }
 
 // A prefetch waits for chunks only so that they are fetched.
 type prefetch struct {
-	left   int
-	failed object.ChunkSet
+	left   atomic.Int32
+	failed atomic.Uint32 // an object.ChunkSet
 	done   func(failed object.ChunkSet)
 }
 
@@ -46,29 +46,36 @@ func (p *prefetch) deliver(r machine.Result) {
 	if r.Chunk == machine.ChunkHashes {
 		return
 	} else if r.Err != nil {
-		p.failed |= object.Only(r.Chunk)
+		p.failed.Or(uint32(object.Only(r.Chunk)))
 	}
-	p.left--
-	if p.left == 0 {
-		p.done(p.failed)
+	if p.left.Add(-1) == 0 {
+		p.done(object.ChunkSet(p.failed.Load()))
 	}
 }
 
-// prefetchLocked completes a want for each of some chunks that the box lacks.
-func (f *Fetcher) prefetchLocked(want machine.Want, piece int, chunks object.ChunkSet, done func(failed object.ChunkSet), now time.Duration) {
-	rec := want.Record
+// wholePiece has every chunk of a piece.
+const wholePiece = ^object.ChunkSet(0)
+
+// prefetch completes a want for each of some chunks that the box lacks.
+func (b *batch) prefetch(want *machine.Want, piece int, chunks object.ChunkSet, done func(failed object.ChunkSet)) {
+	rec := &want.Record
 	p := &prefetch{done: done}
 	want.Waiter = p
 	want.Optional = true
-	hashes := object.ChunkHashes(f.Cache.InMemory(rec, machine.ChunkHashes).Data)
-	for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
-		if chunks.Has(chunk) && !f.Cache.Has(rec, chunk) {
-			p.left++
-			want.Chunk = chunk
-			f.wantLocked(want, hashes, now)
+	lacking := make([]int, 0, object.PieceChunks)
+	b.on(rec.Version, func() {
+		for chunk := piece * object.PieceChunks; chunk < min(rec.Chunks(), (piece+1)*object.PieceChunks); chunk++ {
+			if chunks.Has(chunk) && !b.f.Cache.Has(*rec, chunk) {
+				lacking = append(lacking, chunk)
+			}
 		}
-	}
-	if p.left == 0 {
+		p.left.Store(int32(len(lacking)))
+		hashes := object.ChunkHashes(b.f.Cache.InMemory(*rec, machine.ChunkHashes).Data)
+		for _, want.Chunk = range lacking {
+			b.want(want, hashes)
+		}
+	})
+	if len(lacking) == 0 {
 		done(0)
 	}
 }

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -95,10 +96,9 @@ func (f *Fetcher) serveChunk(w machine.Want, role machine.Role, mate bool) (answ
 	return true
 }
 
-func (f *Fetcher) fetching(v object.Version, chunk int) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.machine.Fetching(v, chunk)
+func (f *Fetcher) fetching(v object.Version, chunk int) (isFetching bool) {
+	f.step(v, func(step *machine.Step) { isFetching = step.Fetching(chunk) })
+	return isFetching
 }
 
 // relay has chunks passed on as they arrive.
@@ -106,21 +106,64 @@ func (f *Fetcher) relay(wants []machine.Want) {
 	if len(wants) == 0 {
 		return
 	}
-	hashes := make([]object.ChunkHashes, len(wants))
-	for i, w := range wants {
-		hashes[i], _ = f.Cache.ChunkHashes(w.Record)
+	b := f.newBatch()
+	for len(wants) > 0 {
+		same := 1
+		for same < len(wants) && wants[same].Record.Version == wants[0].Record.Version {
+			same++
+		}
+		b.relay(wants[:same])
+		wants = wants[same:]
 	}
-	f.step(func(now time.Duration) {
-		for i, w := range wants {
-			// It may have arrived since this box looked, and is then still in memory.
-			if data := f.Cache.InMemory(w.Record, w.Chunk); data.Data != nil {
-				f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref, Remote: true})
-				data.Release()
-			} else {
-				f.wantLocked(w, hashes[i], now)
-			}
+	b.send()
+}
+
+// relay is for chunks of one version.
+func (b *batch) relay(wants []machine.Want) {
+	hashes, _ := b.f.Cache.ChunkHashes(wants[0].Record)
+	b.on(wants[0].Record.Version, func() {
+		lacking := slices.DeleteFunc(wants, b.f.answerIfArrived)
+		for i := range lacking {
+			b.want(&lacking[i], hashes)
 		}
 	})
+}
+
+// answerIfArrived sends a chunk that has come since this box looked for it, and so is still in memory.
+func (f *Fetcher) answerIfArrived(w machine.Want) (hasArrived bool) {
+	data := f.Cache.InMemory(w.Record, w.Chunk)
+	if data.Data == nil {
+		return false
+	}
+	f.answer(w.Waiter.(machine.Relay), machine.Result{Version: w.Record.Version, Chunk: w.Chunk, Data: data.Data, Ref: data.Ref, Remote: true})
+	data.Release()
+	return true
+}
+
+// calledOff refuses the chunks that another box no longer wants, if they are still to come or still wait for its connection.
+func (f *Fetcher) calledOff(from roster.Member, m peer.Message) {
+	isUnsent := map[chunkKey]bool{} // has each chunk that is named
+	f.stepForEachChunk(m.Body, func(step *machine.Step, v object.Version, chunk int) {
+		key := chunkKey{version: v, chunk: chunk}
+		isUnsent[key] = step.CallOff(from.Box, chunk) || isUnsent[key]
+	})
+	isNamed := func(tag [16]byte) bool {
+		_, ok := isUnsent[keyOf(tag)]
+		return ok
+	}
+	for _, tag := range f.Net.Withdraw(from.Box, peer.KindChunkData, isNamed) {
+		isUnsent[keyOf(tag)] = true
+	}
+	for key, isRefused := range isUnsent {
+		if isRefused {
+			f.refuse(from.Box, key.version, key.chunk, machine.CalledOff, nil)
+		}
+	}
+}
+
+func keyOf(tag [16]byte) chunkKey {
+	v, chunk, _ := parseTag(tag)
+	return chunkKey{version: v, chunk: chunk}
 }
 
 // local is a chunk, or the ChunkHashes, if this box has them. The caller releases it.

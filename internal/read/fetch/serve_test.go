@@ -2,11 +2,13 @@ package fetch
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/fetch/machine"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/transport/peer"
 )
@@ -49,4 +51,35 @@ func TestARequestWaitsOnceHoweverManyUnknownVersionsItNames(t *testing.T) {
 			t.Errorf("it refused %d of %d chunks in %v", net.refused, maxRunChunks, took)
 		}
 	})
+}
+
+// A backlog is a network on whose connection some chunks of version 1 are waiting.
+type backlog struct {
+	surroundings
+	waiting, refused []int
+}
+
+func (n *backlog) Withdraw(_ roster.Box, _ peer.Kind, isUnwanted func([16]byte) bool) (tags [][16]byte) {
+	for _, chunk := range n.waiting {
+		if isUnwanted(tag(1, chunk, 0)) {
+			tags = append(tags, tag(1, chunk, 0))
+		}
+	}
+	return tags
+}
+
+func (n *backlog) Send(_ roster.Box, m peer.Message) {
+	if _, chunk, code := parseTag(m.Tag); m.Kind == peer.KindNoChunks && machine.Refusal(code) == machine.CalledOff {
+		n.refused = append(n.refused, chunk)
+	}
+}
+
+func TestAHolderTakesBackOnlyTheChunksThatAreCalledOffAndHaveYetToLeave(t *testing.T) {
+	net := &backlog{waiting: []int{2, 3, 4, 5}}
+	f := New(Config{Net: net})
+	f.calledOff(roster.Member{Box: "asker"}, peer.Message{Body: run{version: 1, count: 4}.append(nil)})
+	slices.Sort(net.refused)
+	if !slices.Equal(net.refused, []int{2, 3}) {
+		t.Errorf("it refused chunks %v", net.refused)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
@@ -59,7 +60,8 @@ type stream struct {
 	// lent is the chunk that Next last yielded, which lasts until the next call.
 	lent buffer.Bytes
 
-	// Guarded by f.mu, as is next once the stream has asked for anything.
+	// mu guards the rest, and changes of next and asked.
+	mu    sync.Mutex
 	slots []slot // for the chunks from next on
 	err   error  // why the ChunkHashes didn't come
 	// atHand is the Want's.
@@ -111,7 +113,9 @@ func (f *Fetcher) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool)
 	}
 	f.Placement.Read(*rec, placement.Reading{Piece: rec.PieceOf(chunk), Chunks: object.Only(chunk), Start: object.Only(chunk), Short: true, ByClient: true})
 	if next := f.nextRange(*rec, span); len(next) > 0 {
-		f.step(func(now time.Duration) { f.expectLocked(*rec, next, now) })
+		b := f.newBatch()
+		b.expect(rec, next)
+		b.send()
 	}
 	return clip(data, chunk, span), true
 }
@@ -161,17 +165,21 @@ func (s *stream) Close() {
 	if s.next == s.asked {
 		return
 	}
-	s.f.step(func(time.Duration) {
-		s.dropLocked()
+	s.f.step(s.rec.Version, func(step *machine.Step) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dropLocked(step)
 		s.slots = nil
 		s.asked = s.next
 	})
 }
 
 func (s *stream) deliver(r machine.Result) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if r.Chunk == machine.ChunkHashes {
 		s.err = r.Err
-	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) {
+	} else if i := r.Chunk - s.next; i >= 0 && i < len(s.slots) && s.slots[i].pending {
 		r.Ref = r.Ref.Hold() // which take passes on
 		s.setLocked(i, slot{result: r})
 		s.tellIfAtHandLocked()
@@ -219,17 +227,31 @@ func (s *stream) take() (buffer.Bytes, api.Source, error) {
 		if err != nil && !s.outwait(err, began.Add(s.patience)) {
 			return buffer.Bytes{}, "", err
 		}
-		hashes, _ := s.f.Cache.ChunkHashes(s.rec)
-		s.f.step(func(now time.Duration) {
-			s.err = nil
-			s.f.reclaimLocked(now)
-			for i, slot := range s.slots {
-				if i == 0 || slot.result.Err != nil || slot.isDropped && s.mayRegainLocked(i) {
-					s.wantLocked(s.next+i, hashes, now)
-				}
-			}
-		})
+		s.askAgain()
 	}
+}
+
+// askAgain asks for the next chunk, and for any others that have failed or were dropped.
+func (s *stream) askAgain() {
+	hashes, _ := s.f.Cache.ChunkHashes(s.rec)
+	s.f.reclaim()
+	b := s.f.newBatch()
+	b.on(s.rec.Version, func() { s.want(b, s.retried(), hashes) })
+	b.send()
+}
+
+// retried makes those chunks' slots pending, and lists them.
+func (s *stream) retried() (chunks []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = nil
+	for i, old := range s.slots {
+		if i == 0 && old.result.Data == nil || old.result.Err != nil || old.isDropped && s.mayRegainLocked(i) {
+			s.setLocked(i, slot{pending: true})
+			chunks = append(chunks, s.next+i)
+		}
+	}
+	return chunks
 }
 
 // outwait reports true when a chunk that failed is worth another try, or false at the deadline.
@@ -247,11 +269,11 @@ func (s *stream) outwait(failure error, deadline time.Time) bool {
 
 func (s *stream) await() (machine.Result, error) {
 	for {
-		s.f.mu.Lock()
+		s.mu.Lock()
 		s.returnLocked()
 		slot := s.slots[0]
 		err := s.err
-		s.f.mu.Unlock()
+		s.mu.Unlock()
 		if !slot.pending && slot.result.Err == nil {
 			return slot.result, nil
 		} else if err != nil {
@@ -268,8 +290,8 @@ func (s *stream) await() (machine.Result, error) {
 }
 
 func (s *stream) pop() {
-	s.f.mu.Lock()
-	defer s.f.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.setLocked(0, slot{})
 	s.slots = s.slots[1:]
 	s.next++
@@ -323,26 +345,36 @@ func (s *stream) fill() {
 	if s.client && to == s.end {
 		next = s.f.nextRange(s.rec, s.span)
 	}
-	s.f.step(func(now time.Duration) {
-		s.slots = append(s.slots, make([]slot, to-from)...)
-		s.asked = to
-		for chunk := from; chunk < to; chunk++ {
-			if !s.f.Cache.Has(s.rec, chunk) {
-				s.wantLocked(chunk, hashes, now)
-			}
-		}
-		s.f.expectLocked(s.rec, next, now)
-		s.tellIfAtHandLocked()
-	})
+	b := s.f.newBatch()
+	b.on(s.rec.Version, func() { s.want(b, s.extend(make([]int, 0, object.PieceChunks), to), hashes) })
+	b.expect(&s.rec, next)
+	b.send()
 }
 
-func (s *stream) wantLocked(chunk int, hashes object.ChunkHashes, now time.Duration) {
-	s.setLocked(chunk-s.next, slot{pending: true})
-	priority := s.priority(chunk)
-	direct := !s.client || s.late && priority == machine.Start
-	want := machine.Want{Waiter: s, Record: s.rec, Chunk: chunk, Priority: priority, Direct: direct, From: s.from}
-	want.Overtakes = !s.client && priority < machine.Deep // other copies may have asked for a minute of the link
-	s.f.wantLocked(want, hashes, now)
+// extend adds the slots up to a chunk. It appends to pending the chunks that the box lacks.
+func (s *stream) extend(pending []int, to int) []int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.slots = append(s.slots, make([]slot, to-s.asked)...)
+	for ; s.asked < to; s.asked++ {
+		if !s.f.Cache.Has(s.rec, s.asked) {
+			s.setLocked(s.asked-s.next, slot{pending: true})
+			pending = append(pending, s.asked)
+		}
+	}
+	s.tellIfAtHandLocked()
+	return pending
+}
+
+// want has the stream wait for the chunks of some pending slots.
+func (s *stream) want(b *batch, chunks []int, hashes object.ChunkHashes) {
+	want := machine.Want{Waiter: s, Record: s.rec, From: s.from}
+	for _, want.Chunk = range chunks {
+		want.Priority = s.priority(want.Chunk)
+		want.Direct = !s.client || s.late && want.Priority == machine.Start
+		want.Overtakes = !s.client && want.Priority < machine.Deep // other copies may have asked for a minute of the link
+		b.want(&want, hashes)
+	}
 }
 
 func (s *stream) priority(chunk int) machine.Priority {

@@ -13,7 +13,7 @@ import (
 )
 
 // A request is a list of runs. The answer is a notice for each chunk, whose tag says which it is: KindChunkData
-// with its bytes, or KindNoChunks with the names of boxes to try in this one's place.
+// with its bytes, or KindNoChunks with the names of boxes to try in this one's place. A KindCallOff is a list of runs too.
 
 // A run is consecutive chunks of a version.
 type run struct {
@@ -76,7 +76,7 @@ func parseRuns(in []byte) (runs []run, err error) {
 
 var errMalformed = object.Refuse(object.Malformed, "malformed request for chunks")
 
-// requests gathers one step's runs, so that each box gets one message.
+// requests gathers one batch's runs, so that each box gets one message.
 type requests []request
 
 type request struct {
@@ -87,7 +87,9 @@ type request struct {
 	chunks      int
 }
 
-func (rs *requests) add(to machine.Source, r run) {
+func (rs *requests) add(ask machine.Ask) {
+	to := ask.To
+	r := run{version: ask.Version, first: ask.Chunk, count: 1, near: ask.Near, priority: ask.Priority, role: to.Role}
 	mayTurnBack := !to.Mate && to.Role != machine.NoReferral
 	at := slices.IndexFunc(*rs, func(q request) bool {
 		return q.to == to.Box && q.mayTurnBack == mayTurnBack && q.chunks+r.count <= maxRunChunks
@@ -108,17 +110,32 @@ func (rs *requests) add(to machine.Source, r run) {
 	q.runs = append(q.runs, r)
 }
 
-func (rs *requests) send(net peer.Network) {
+func (q *request) body() []byte {
+	body := make([]byte, 0, len(q.runs)*runBytes)
+	for _, r := range q.runs {
+		body = r.append(body)
+	}
+	return body
+}
+
+// ask sends the requests, and empties the list.
+func (rs *requests) ask(net peer.Network) {
 	for _, q := range *rs {
-		body := make([]byte, 0, len(q.runs)*runBytes)
-		for _, r := range q.runs {
-			body = r.append(body)
-		}
-		ask := peer.Message{Kind: peer.KindAskChunks, Body: body}
+		ask := peer.Message{Kind: peer.KindAskChunks, Body: q.body()}
 		if q.mayTurnBack {
 			ask.Tag = peer.MayTurnBack()
 		}
 		net.Send(q.to, ask)
+	}
+	*rs = (*rs)[:0]
+}
+
+// callOff is ask for requests that are no longer wanted. None is worth a dial.
+func (rs *requests) callOff(net peer.Network) {
+	for _, q := range *rs {
+		if link := net.Link(q.to); link.Warm || link.Shared {
+			net.Send(q.to, peer.Message{Kind: peer.KindCallOff, Body: q.body()})
+		}
 	}
 	*rs = (*rs)[:0]
 }

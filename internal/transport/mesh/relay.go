@@ -19,7 +19,7 @@ func relayable(kind peer.Kind) bool {
 	switch kind {
 	case peer.KindPing, peer.KindHave, peer.KindAskChunks, peer.KindChunkData, peer.KindNoChunks, peer.KindGossip, peer.KindClaim, peer.KindHandover, peer.KindLetter:
 		return true
-	case peer.KindOrder, peer.KindOrderEnd, peer.KindOrderRegister, peer.KindParcel, peer.KindTurnedBack:
+	case peer.KindOrder, peer.KindOrderEnd, peer.KindOrderRegister, peer.KindParcel, peer.KindTurnedBack, peer.KindCallOff:
 		return true
 	case peer.KindWatch: // signed both ways
 		return true

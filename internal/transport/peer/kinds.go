@@ -102,6 +102,7 @@ const (
 	KindHandover
 	KindUplinkQueue
 	KindTurnedBack
+	KindCallOff
 )
 
 // What neighbouring sites hold, read and have learned.
@@ -188,7 +189,7 @@ const (
 // Part names what a kind of message is for, as an operator would divide a box's traffic.
 func (k Kind) Part() string {
 	switch {
-	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindTurnedBack || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
+	case k == KindAskChunks || k == KindChunkData || k == KindNoChunks || k == KindTurnedBack || k == KindCallOff || k == KindStage || k == KindRelay || k == KindSalvage || k == KindBundle || k == KindParcel:
 		return "objects"
 	case k >= KindOrder && k < KindParcel || k >= KindGuesses && k <= KindCannotWrite || k == KindGossip || k == KindLessons:
 		return "placement"

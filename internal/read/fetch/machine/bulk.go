@@ -43,8 +43,7 @@ type Booking struct {
 
 // A siteBudget is what the whole site has asked of the uplink.
 type siteBudget struct {
-	booked      timetable
-	startsUntil time.Duration
+	booked timetable
 	// turnLeft is what the box has booked and not yet asked for, until turnLapses.
 	turnLeft, turnLapses time.Duration
 	// Site-mates are taken to want the link too until sharedUntil. Otherwise they are told of no turn before nextReminder.
@@ -67,7 +66,7 @@ func (m *Machine) Booked(b Booking, now time.Duration) {
 	m.site.sharedUntil = now + sharingMemory
 	m.site.enter(b, now)
 	if b.IsSoon {
-		m.site.charge(Soon, min(b.Wire, longestBooking), now)
+		m.charge(Soon, min(b.Wire, longestBooking), now)
 	}
 }
 
@@ -84,55 +83,55 @@ func (j *job) isGuess() bool {
 }
 
 // book counts a request to another site, and has the site-mates told if it is bulk.
-func (c *chooser) book(j *job, from Source) {
+func (s *Step) book(j *job, from Source) {
 	// The box's own is a little short, so that one that is alone finds out if the link is faster.
-	c.site.enter(Booking{RTT: from.RTT, Wire: c.uplink.wire(j.bytes())}, c.now)
-	wire := seconds(float64(j.bytes()) / c.uplink.speed)
+	s.site.enter(Booking{RTT: from.RTT, Wire: s.uplink.wire(j.bytes())}, s.now)
+	wire := seconds(float64(j.bytes()) / s.uplink.speed)
 	if j.isGuess() {
-		c.site.charge(j.priority, seconds(wire.Seconds()*float64(c.view.BoxesInSite())/c.uplink.guessGain()), c.now)
+		s.charge(j.priority, seconds(wire.Seconds()*float64(s.view.BoxesInSite())/s.uplink.guessGain()), s.now)
 		return
 	}
 	if j.priority.isPrefetch() {
-		c.site.charge(j.priority, wire, c.now)
+		s.charge(j.priority, wire, s.now)
 	}
 	if j.priority != Start {
-		c.takeTurn(from, wire, j.priority == Soon)
+		s.takeTurn(from, wire, j.priority == Soon)
 	}
 }
 
 // takeTurn spends so much of the link's time, of what the site-mates have been told of. If too little is left it tells them
 // of a new turn, with as much of the bulk that is held as fits. So one notice covers several requests.
-func (c *chooser) takeTurn(from Source, wire time.Duration, isSoon bool) {
-	if c.site.turnLeft >= wire && c.now < c.site.turnLapses {
-		c.site.turnLeft -= wire
+func (s *Step) takeTurn(from Source, wire time.Duration, isSoon bool) {
+	if s.site.turnLeft >= wire && s.now < s.site.turnLapses {
+		s.site.turnLeft -= wire
 		return
 	}
-	least := wirePerNotice * time.Duration(c.view.BoxesInSite())
+	least := wirePerNotice * time.Duration(s.view.BoxesInSite())
 	turn := wire
-	for _, j := range c.held {
+	for _, j := range s.held {
 		if turn >= max(least, usualTurn) {
 			break
 		}
 		if !j.isGuess() {
-			turn += seconds(float64(j.bytes()) / c.uplink.speed)
+			turn += seconds(float64(j.bytes()) / s.uplink.speed)
 		}
 	}
-	c.site.turnLeft = turn - wire
-	c.site.turnLapses = c.now + longestBooking
+	s.site.turnLeft = turn - wire
+	s.site.turnLapses = s.now + longestBooking
 	// A box that has the link to itself says so only now and then. A site-mate that joins it says so at once.
-	if turn >= least && (c.now < c.site.sharedUntil || c.now >= c.site.nextReminder) {
-		c.site.nextReminder = c.now + sharingMemory
-		c.out.Bookings = append(c.out.Bookings, Booking{RTT: from.RTT, Wire: turn, IsSoon: isSoon})
+	if turn >= least && (s.now < s.site.sharedUntil || s.now >= s.site.nextReminder) {
+		s.site.nextReminder = s.now + sharingMemory
+		s.out.Bookings = append(s.out.Bookings, Booking{RTT: from.RTT, Wire: turn, IsSoon: isSoon})
 	}
 }
 
 // charge puts off the next prefetch of a priority, by so much of the link's time over the share that prefetches may take.
-func (s *siteBudget) charge(p Priority, wire, now time.Duration) {
+func (m *Machine) charge(p Priority, wire, now time.Duration) {
 	share := probeGain
-	if now < s.startsUntil {
+	if now < m.startsUntil.get() {
 		share = prefetchShare
 	}
-	s.paidAt[p] = min(max(s.paidAt[p], now)+seconds(wire.Seconds()/share), now+p.patience())
+	m.site.paidAt[p] = min(max(m.site.paidAt[p], now)+seconds(wire.Seconds()/share), now+p.patience())
 }
 
 func (p Priority) isPrefetch() bool { return p == Soon || p == Background }
@@ -140,37 +139,37 @@ func (p Priority) isPrefetch() bool { return p == Soon || p == Background }
 // siteWait is how long until the site's budget has room for a job, if a reader's may join a queue
 // so long. A prefetch joins next to none. No job gives way beyond its turn, so a site-mate that books too
 // much can delay it only that long.
-func (c *chooser) siteWait(j *job, from Source, queue time.Duration) time.Duration {
+func (s *Step) siteWait(j *job, from Source, queue time.Duration) time.Duration {
 	if slices.ContainsFunc(j.attempts, func(a attempt) bool { return a.usesUplink() }) { // it has had its turn
 		return 0
 	}
-	ahead := c.site.booked.queue(c.now+from.RTT, c.uplink.wire(j.bytes()))
+	ahead := s.site.booked.queue(s.now+from.RTT, s.uplink.wire(j.bytes()))
 	wait := ahead - queue
 	if j.priority.isPrefetch() {
-		wait = max(ahead, c.site.paidAt[j.priority]-c.now) - queue/3
+		wait = max(ahead, s.site.paidAt[j.priority]-s.now) - queue/3
 	}
-	return min(wait, j.turn-c.now)
+	return min(wait, j.turn-s.now)
 }
 
 // release asks for as much of what is held as there is room for. It waits for half the queue to clear and then fills it, so that
 // requests are few. A prefetch that must wait holds up no read, and a version whose sources are all busy holds up no other.
-func (c *chooser) release() {
-	var passed []*version
+func (s *Step) release() {
+	var passed []*Transfer
 	var isWaiting [Background + 1]bool
-	isWaiting[Soon] = len(c.ration.waiting) > 0
+	isWaiting[Soon] = len(s.ration.waiting) > 0
 	isWaiting[Background] = isWaiting[Soon]
-	for at, queue := 0, ownQueue/2; at < len(c.held) && len(passed) < maxPassedOver; {
-		j := c.held[at]
+	for at, queue := 0, ownQueue/2; at < len(s.held) && len(passed) < maxPassedOver; {
+		j := s.held[at]
 		givesWay := j.priority == Soon || j.isGuess()
-		if slices.Contains(passed, j.version) || givesWay && isWaiting[j.priority] {
+		if slices.Contains(passed, j.Transfer) || givesWay && isWaiting[j.priority] {
 			at++
 			continue
 		}
-		switch c.tryHeld(at, queue) {
+		switch s.tryHeld(at, queue) {
 		case released:
 			queue = ownQueue
 		case noSourceHasRoom:
-			passed = append(passed, j.version)
+			passed = append(passed, j.Transfer)
 		case uplinkIsFull:
 			if !givesWay {
 				return
@@ -190,86 +189,86 @@ const (
 )
 
 // tryHeld lets the job at a place among the held go on, if it would find no more than queue ahead of it.
-func (c *chooser) tryHeld(at int, queue time.Duration) verdict {
-	j := c.held[at]
-	c.dropLostRelays(j, c.now)
-	if c.isStillBlocked(j, queue) {
+func (s *Step) tryHeld(at int, queue time.Duration) verdict {
+	j := s.held[at]
+	j.dropLostRelays(s.now)
+	if s.isStillBlocked(j, queue) {
 		return uplinkIsFull
 	}
-	c.site.blocked[j.priority] = choice{}
-	from, ok := c.choose(j)
+	s.site.blocked[j.priority] = choice{}
+	from, ok := s.choose(j)
 	ok = ok && len(j.waiters) > 0
 	if ok && from.usesUplink() {
-		hasSource := c.hasPathRoom(j, from, queue)
+		hasSource := s.hasPathRoom(j, from, queue)
 		if !hasSource {
-			from, hasSource = c.secondSource(j, from)
+			from, hasSource = s.secondSource(j, from)
 		}
-		if !c.hasRoom(j, from, queue) {
-			c.site.blocked[j.priority] = choice{job: j, from: from, at: c.now}
+		if !s.hasRoom(j, from, queue) {
+			s.site.blocked[j.priority] = choice{job: j, from: from, at: s.now}
 			return uplinkIsFull
 		}
 		if !hasSource {
 			return noSourceHasRoom
 		}
 	}
-	c.held = slices.Delete(c.held, at, at+1)
-	c.proceed(j, from, ok)
+	s.held = slices.Delete(s.held, at, at+1)
+	s.proceed(j, from, ok)
 	return released
 }
 
 // secondSource finds a box in another site that has room, and would send a reader's chunk before the best
 // had sent all that is held of the version. If there is none, it returns the best and false.
-func (c *chooser) secondSource(j *job, best Source) (Source, bool) {
+func (s *Step) secondSource(j *job, best Source) (Source, bool) {
 	if j.priority.isPrefetch() {
 		return best, false
 	}
 	held := 0
 	for _, other := range j.jobs {
-		if other.queued {
+		if other.place != nowhere {
 			held += other.bytes()
 		}
 	}
-	limit := c.uplink.expect(best, held, c.now)
-	second, ok := c.chooseAmong(j, func(s Source) bool {
-		isSooner := s.usesUplink() && s.Setup+coldTrips*s.RTT+c.uplink.expect(s, j.bytes(), c.now) < limit
-		return isSooner && s.Role != NoReferral && c.hasPathRoom(j, s, ownQueue/2)
+	limit := s.uplink.expect(best, held, s.now)
+	second, ok := s.soonest(j, func(from Source) bool {
+		isSooner := from.usesUplink() && from.Setup+coldTrips*from.RTT+s.uplink.expect(from, j.bytes(), s.now) < limit
+		return isSooner && from.Role != NoReferral && s.hasPathRoom(j, from, ownQueue/2)
 	})
-	if !ok || c.ignores(second.Box) || c.view.Contact(second.Box).Slow {
+	if !ok || s.ignores(second.Box) || s.view.Contact(second.Box).Slow {
 		return best, false
 	}
 	return second, true
 }
 
 // isStillBlocked spares each event a new choice of source for a job that can't be asked for anyway.
-func (c *chooser) isStillBlocked(j *job, queue time.Duration) bool {
-	last := c.site.blocked[j.priority]
-	if last.job != j || len(j.waiters) == 0 || c.now-last.at >= choiceLife {
+func (s *Step) isStillBlocked(j *job, queue time.Duration) bool {
+	last := s.site.blocked[j.priority]
+	if last.job != j || len(j.waiters) == 0 || s.now-last.at >= choiceLife {
 		return false
 	}
-	_, inWindow := c.uplink.room(last.from, j, queue, c.now)
+	_, inWindow := s.uplink.room(last.from, j, queue, s.now)
 	if !inWindow {
-		c.wakeAt(last.at + choiceLife) // in case a site-mate has it by now, and no other event comes
+		s.wakeAt(last.at + choiceLife) // in case a site-mate has it by now, and no other event comes
 	}
-	return !c.hasRoom(j, last.from, queue)
+	return !s.hasRoom(j, last.from, queue)
 }
 
 // hasRoom reports whether the uplink has room for a job now. If only time is lacking, it asks
 // to be woken.
-func (c *chooser) hasRoom(j *job, from Source, queue time.Duration) bool {
-	wait, inWindow := c.uplink.room(from, j, queue, c.now)
-	if inWindow && max(wait, c.siteWait(j, from, queue)) > 0 {
-		c.wakeAt(c.now + max(wait+queue-ownQueue/2, c.siteWait(j, from, ownQueue/2)))
+func (s *Step) hasRoom(j *job, from Source, queue time.Duration) bool {
+	wait, inWindow := s.uplink.room(from, j, queue, s.now)
+	if inWindow && max(wait, s.siteWait(j, from, queue)) > 0 {
+		s.wakeAt(s.now + max(wait+queue-ownQueue/2, s.siteWait(j, from, ownQueue/2)))
 		return false
 	}
 	return inWindow
 }
 
 // hasPathRoom is hasRoom for the way from a source's site.
-func (c *chooser) hasPathRoom(j *job, from Source, queue time.Duration) bool {
-	isNearest := !slices.ContainsFunc(c.sources, func(s Source) bool { return s.usesUplink() && s.RTT < from.RTT })
-	wait, inWindow := c.uplink.pathRoom(from, j, isNearest, queue, c.now)
+func (s *Step) hasPathRoom(j *job, from Source, queue time.Duration) bool {
+	isNearest := !slices.ContainsFunc(s.farSources(j), func(other Source) bool { return other.RTT < from.RTT })
+	wait, inWindow := s.uplink.pathRoom(from, j, isNearest, queue, s.now)
 	if inWindow && wait > 0 {
-		c.wakeAt(c.now + wait + queue - ownQueue/2)
+		s.wakeAt(s.now + wait + queue - ownQueue/2)
 	}
 	return inWindow && wait <= 0
 }

@@ -183,7 +183,7 @@ func TestAFillFindsTheRoomThatALoneChunksPaceHides(t *testing.T) {
 		p.fetch(Start, 1)
 	}
 	p.uplink.speed = 20 * mbit
-	p.site.startsUntil = time.Hour
+	p.startsUntil.set(time.Hour)
 	p.who = guesser
 	p.fetch(Background, 100)
 	p.queues = nil

@@ -3,13 +3,14 @@ package machine
 import (
 	"testing"
 
+	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 )
 
 var feeder = Source{Box: "feeder", Site: "feeder", Role: Feeder, RTT: 10 * ms}
 
 func (s *script) feed(chunk int, data []byte) *script {
-	s.Fed(feeder, s.rec.Version, chunk, data, s.hashes, s.now)
+	s.on(s.rec.Version, s.now).Fed(feeder, Chunk{Chunk: chunk, Data: data, Hash: object.Sum(data)}, s.hashes)
 	return s
 }
 
@@ -34,8 +35,8 @@ func TestAFeederThatKeepsSendingOverAThinLinkIsNotHedged(t *testing.T) {
 		s.now += 15 * ms
 		s.feed(chunk, bytesOf(chunk)).effects()
 	}
-	if s.Stats.Hedges > 0 {
-		t.Errorf("%d chunks were asked for twice", s.Stats.Hedges)
+	if s.Stats().Hedges > 0 {
+		t.Errorf("%d chunks were asked for twice", s.Stats().Hedges)
 	}
 	s.idle()
 }
@@ -56,7 +57,7 @@ func TestAFeederThatHasStoppedIsStillAskedForItsFloorCopy(t *testing.T) {
 	holder.Role = Holder
 	s := play(t, holder, feeder)
 	s.want("ann", Start, 0).then("ask feeder for 0 by order")
-	s.Unfed(s.rec.Version)
+	s.on(s.rec.Version, s.now).Unfed()
 	s.then("ask feeder for 0")
 }
 

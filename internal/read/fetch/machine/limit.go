@@ -6,10 +6,9 @@ import "time"
 // could otherwise book all of a speed that was given too low, and no download would move again.
 const longestDebt = 2 * time.Second
 
-// LimitSpeed takes the uplink to carry no more than so many bytes a second, unless that is zero. Call it before each Flush.
+// limit takes the uplink to carry no more than so many bytes a second, unless that is zero.
 // Measurements can't find such a limit on a line that lets bursts through, or of which the boxes may have only a share.
-func (m *Machine) LimitSpeed(bytesPerSecond float64, now time.Duration) {
-	u := &m.uplink
+func (u *uplink) limit(bytesPerSecond float64, now time.Duration) {
 	u.isLimited = bytesPerSecond > 0 && u.speed >= bytesPerSecond
 	if !u.isLimited {
 		return

@@ -17,7 +17,7 @@ import (
 // Its one version has known bytes. "lead" is a site-mate, and the other boxes are each a site of their own.
 type script struct {
 	*testing.T
-	*Machine
+	*box
 	now      time.Duration
 	rec      object.Record
 	hashes   object.ChunkHashes
@@ -27,6 +27,7 @@ type script struct {
 	arriving map[roster.Box]time.Duration
 	searches []Search
 	mates    int
+	lag      time.Duration
 }
 
 const ms = time.Millisecond
@@ -48,11 +49,20 @@ func play(t *testing.T, sources ...Source) *script {
 		s.hashes = s.hashes.Add(bytesOf(chunk))
 	}
 	s.rec.Root = s.hashes.Root()
-	s.Machine = New(s)
+	s.box = newBox(s)
 	return s
 }
 
-func (s *script) Sources(object.Record, int) []Source   { return s.sources }
+func (s *script) Near(to []Source, _ *object.Record, _ int) []Source {
+	return appendIf(false, to, s.sources)
+}
+
+func (s *script) Far(to []Source, _ *object.Record, _ int) []Source {
+	return appendIf(true, to, s.sources)
+}
+
+func (s *script) Lag() time.Duration                    { return s.lag }
+func (s *script) SpeedLimit() float64                   { return 0 }
 func (s *script) TrustedHolders(object.Record) []Source { return s.trusted }
 func (s *script) BoxesInSite() int                      { return 1 + s.mates }
 func (s *script) Starved() bool                         { return false }
@@ -71,7 +81,7 @@ func (s *script) want(who any, p Priority, chunks ...int) *script {
 }
 
 func (s *script) send(from roster.Box, chunk int, data []byte) *script {
-	s.Arrived(Chunk{From: from, Version: s.rec.Version, Chunk: chunk, Data: data, Hash: object.Sum(data)}, s.now)
+	s.on(s.rec.Version, s.now).Arrived(Chunk{From: from, Chunk: chunk, Data: data, Hash: object.Sum(data)})
 	return s
 }
 
@@ -90,6 +100,9 @@ func (s *script) effects() (lines []string) {
 	e := s.Flush(s.now)
 	for _, a := range e.Asks {
 		lines = append(lines, fmt.Sprintf("ask %s for %d%s", a.To.Box, a.Chunk, [...]string{"", " and insist", " when it comes", "", " by order"}[a.To.Role]))
+	}
+	for _, a := range e.CallOffs {
+		lines = append(lines, fmt.Sprintf("call off %d at %s", a.Chunk, a.To.Box))
 	}
 	for _, r := range e.Results {
 		if r.Err != nil {
@@ -120,8 +133,8 @@ func (s *script) then(want ...string) {
 
 func (s *script) idle() {
 	s.Helper()
-	if len(s.versions)+len(s.held)+s.uplink.flights > 0 {
-		s.Errorf("%d versions, %d held jobs and %d requests are left", len(s.versions), len(s.held), s.uplink.flights)
+	if len(s.transfers)+len(s.agenda)+len(s.held)+s.uplink.flights+len(s.owed.byBox) > 0 || s.owed.first != nil {
+		s.Errorf("%d versions, %d held jobs and %d requests are left", len(s.transfers), len(s.held), s.uplink.flights)
 	}
 }
 
@@ -191,8 +204,8 @@ func TestWhenEverythingIsLateOnlyAFewRequestsAreHedged(t *testing.T) {
 	}
 	s.effects()
 	s.after(time.Second).effects()
-	if s.Stats.Hedges == 0 || s.Stats.Hedges > hedgeBurst+1 {
-		t.Errorf("%d hedges", s.Stats.Hedges)
+	if s.Stats().Hedges == 0 || s.Stats().Hedges > hedgeBurst+1 {
+		t.Errorf("%d hedges", s.Stats().Hedges)
 	}
 }
 
@@ -276,13 +289,13 @@ func TestAChunkThatNobodyWaitsForAnyMoreIsNotAskedFor(t *testing.T) {
 	s := play(t, near, far)
 	s.want("ann", Start, 0).then("ask near for 0")
 	s.Leave("ann", s.rec.Version, 0)
-	s.refuse("near", 0, Absent).then()
+	s.refuse("near", 0, Absent).then("call off 0 at near")
 	s.idle()
 }
 
 func TestASiteMateThatRunsButSendsNothingCostsOneWaitAndNotOneForEachChunk(t *testing.T) {
 	s := play(t, lead, near)
-	s.hedges = hedgeBurst
+	s.hedges.add(hedgeBurst)
 	s.want("ann", Start, 0).then("ask lead for 0")
 	s.after(lostAfter).then("ask near for 0")
 	s.send("near", 0, bytesOf(0)).then("give ann 0")
@@ -315,7 +328,7 @@ func TestAReadDoesNotQueueBehindWhatASiteMateAskedForAndHasGivenUp(t *testing.T)
 func TestASourceThatSendsNothingIsReplacedThoughNoHedgeIsLeft(t *testing.T) {
 	s := play(t, near, far)
 	s.want("ann", Start, 0, 1, 2).then("ask near for 0", "ask near for 1", "ask near for 2")
-	s.hedges = 2 * hedgeBurst
+	s.hedges.add(2 * hedgeBurst)
 	// Until one trial has been answered, the fault may be the uplink's.
 	s.after(stalledAfter).then("ask far for 0", "doubt near")
 	s.now += far.RTT
@@ -356,7 +369,7 @@ func TestALeadAsksNobodyElseForASiteMateThatHasStoppedRenewingItsRequest(t *test
 
 func TestOnlyChunksThatComePayForHedges(t *testing.T) {
 	s := play(t, near, far)
-	s.hedges = hedgeBurst
+	s.hedges.add(hedgeBurst)
 	s.want("ann", Start, 0).then("ask near for 0")
 	s.after(40 * ms).then("doubt near")
 	s.send("near", 0, bytesOf(0)).then("give ann 0")
@@ -367,22 +380,22 @@ func TestOnlyChunksThatComePayForHedges(t *testing.T) {
 func TestAHedgeIsGivenBackOnlyIfItWins(t *testing.T) {
 	for winner, wantNext := range map[roster.Box]int64{"far": 2, "near": 1} {
 		s := play(t, near, far)
-		s.hedges = hedgeBurst - 0.5
+		s.hedges.add(hedgeBurst - 0.5)
 		s.want("ann", Start, 0).then("ask near for 0")
 		s.after(40*ms).then("ask far for 0", "doubt near")
 		s.send(winner, 0, bytesOf(0)).then("give ann 0")
 		s.send("near", 0, bytesOf(0)).then()
 		s.want("ann", Start, 1).effects()
 		s.after(200 * ms).effects()
-		if s.Stats.Hedges != wantNext {
-			t.Errorf("when %s won, there were %d hedges, want %d", winner, s.Stats.Hedges, wantNext)
+		if s.Stats().Hedges != wantNext {
+			t.Errorf("when %s won, there were %d hedges, want %d", winner, s.Stats().Hedges, wantNext)
 		}
 	}
 }
 
 func TestABoxThatIsLateItselfWaitsLongerBeforeItProbesOrHedges(t *testing.T) {
 	s := play(t, near, far)
-	s.NoteLag(110 * ms)
+	s.lag = 110 * ms
 	s.want("ann", Start, 0).then("ask near for 0")
 	s.after(400 * ms).then()
 	s.after(40*ms).then("ask far for 0", "doubt near")

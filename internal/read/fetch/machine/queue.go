@@ -6,7 +6,7 @@ import (
 	"harborline.example/tidewater/internal/roster"
 )
 
-// A burst of starts is asked for at once, and a request can't be called off. So it can queue on a thin uplink for
+// A burst of starts is asked for at once, and what has been sent can't be called off. So it can queue on a thin uplink for
 // many seconds, with every probe's and question's answer behind it. Whatever is then asked of a second box only lengthens the queue.
 // What tells that from a cut is that the link keeps bringing what was asked for, and brings none of it promptly.
 // One box's connections can take all of the link, so a box that sees this tells its site-mates.
@@ -18,9 +18,9 @@ const (
 	// longestQueue is the most that anything is left waiting in one. It is as long as any read waits.
 	longestQueue = 30 * time.Second
 	// lookGap is the least time between two looks at the messages that are arriving. A look goes
-	// through every job, so the next waits restPerVersion more for each version.
-	lookGap        = slack / 2
-	restPerVersion = 10 * time.Microsecond
+	// through every box that owes bytes, so the next waits restPerBox more for each.
+	lookGap    = slack / 2
+	restPerBox = 10 * time.Microsecond
 	// reportGap is how old a queue must be for the site to be told of it, and how often that is repeated. A question is given four times as long.
 	reportGap = 250 * time.Millisecond
 	// A queue takes up to blindTime to show. Until then only maxBlind chunks, one read's start, are asked of a second box, to see if that is prompt.
@@ -112,64 +112,38 @@ func (m *Machine) Reported(r Report, now time.Duration) {
 }
 
 // report has the site told if a request of this box's is in a queue, unless a site-mate has just said as much.
-func (m *Machine) report(now time.Duration) {
-	oldest, ok := m.oldestRequest()
-	if !ok {
+func (s *Step) report() {
+	oldest := s.owed.oldest()
+	if oldest == nil {
 		return
 	}
-	if due := max(oldest.sent, m.flow.reportedAt) + reportGap; due > now {
-		m.wakeAt(due)
+	if due := max(oldest.sent, s.flow.reportedAt) + reportGap; due > s.now {
+		s.wakeAt(due)
 		return
 	}
-	m.wakeAt(now + reportGap)
-	if !m.queuedSince(oldest.sent, oldest.RTT, now) || now-m.flow.last >= reportGap {
+	s.wakeAt(s.now + reportGap)
+	if !s.queuedSince(oldest.sent, oldest.rtt, s.now) || s.now-s.flow.last >= reportGap {
 		return
 	}
-	own := m.flow.own(now)
-	if now-m.flow.toldAt >= reportGap || own.Proven && !m.flow.told.Proven {
-		m.flow.reportedAt = now
-		m.out.Report = new(own)
+	own := s.flow.own(s.now)
+	if s.now-s.flow.toldAt >= reportGap || own.Proven && !s.flow.told.Proven {
+		s.flow.reportedAt = s.now
+		s.out.Report = new(own)
 	}
-}
-
-// requests yields all that has been asked of other sites, for the chunks that have yet to come.
-func (m *Machine) requests(yield func(*attempt) bool) {
-	for _, v := range m.versions {
-		for _, j := range v.jobs {
-			for i := range j.attempts {
-				if a := &j.attempts[i]; !a.Mate && !yield(a) {
-					return
-				}
-			}
-		}
-	}
-}
-
-func (m *Machine) oldestRequest() (oldest *attempt, ok bool) {
-	for a := range m.requests {
-		if oldest == nil || a.sent < oldest.sent || a.sent == oldest.sent && a.RTT < oldest.RTT {
-			oldest = a
-		}
-	}
-	return oldest, oldest != nil
 }
 
 // look asks, of each box in another site that owes bytes, whether some are coming.
 func (m *Machine) look(now time.Duration) {
-	if now-m.flow.lookedAt < lookGap+time.Duration(len(m.versions))*restPerVersion {
+	if now-m.flow.lookedAt < lookGap+time.Duration(len(m.owed.byBox))*restPerBox {
 		return
 	}
 	m.flow.lookedAt = now
-	seen := map[roster.Box]bool{}
 	sending := 0
-	for a := range m.requests {
-		if seen[a.Box] || a.refused {
-			continue
-		}
-		seen[a.Box] = true
-		last := min(m.view.Arriving(a.Box), now)
+	for box := range m.owed.byBox {
+		last := min(m.view.Arriving(box), now)
 		m.flow.last = max(m.flow.last, last)
-		m.senders[a.Box] = max(m.senders[a.Box], last)
+		sentAt := &m.dealingsWith(box).sentAt
+		sentAt.set(max(sentAt.get(), last))
 		if last != 0 && now-last < blindTime {
 			sending++
 		}
@@ -207,14 +181,14 @@ func (m *Machine) Queued(box roster.Box, asked, now time.Duration) bool {
 	if !m.queueExplains(asked, 0, now) {
 		return false
 	}
-	lastSign := max(asked, m.senders[box], m.view.Contact(box).Heard)
+	lastSign := max(asked, m.dealingsWith(box).sentAt.get(), m.view.Contact(box).Heard)
 	return m.flow.jam.lasts(now) || m.flow.known(now).isJam() || now-lastSign < m.longestRest(now)
 }
 
 // Backlog is about how long the uplink may keep a read: as long as it did the starts that have lately come, or as it has this one, in a proven queue.
 func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
-	if now-m.backlogAt < lostAfter {
-		backlog = m.backlog
+	if now-m.backlogAt.get() < lostAfter {
+		backlog = m.backlog.get()
 	}
 	if m.queueExplains(began, 0, now) && (m.flow.jam.lasts(now) || m.flow.known(now).Proven) {
 		return max(backlog, now-began)
@@ -223,52 +197,52 @@ func (m *Machine) Backlog(began, now time.Duration) (backlog time.Duration) {
 }
 
 // queued reports whether a request seems only to be waiting its turn on the site's uplink, where a second would wait too.
-func (c *chooser) queued(j *job, a *attempt) bool {
+func (s *Step) queued(j *job, a *attempt) bool {
 	if !a.Mate {
-		return c.queuedSince(a.sent, a.RTT, c.now)
+		return s.queuedSince(a.sent, a.RTT, s.now)
 	}
-	return a.fetchesForUs() && (c.now-a.sent < leadWait || c.isHeldByLead(j, a) || c.queuedSince(a.sent, 0, c.now))
+	return a.fetchesForUs() && (s.now-a.sent < leadWait || s.isHeldByLead(j, a) || s.queuedSince(a.sent, 0, s.now))
 }
 
 // isHeldByLead reports whether a lead seems to be holding a request back, until the uplink has room: it is sending other chunks.
 // No lead holds a start back, so nothing else that it sends can explain why a start has not come.
-func (c *chooser) isHeldByLead(j *job, a *attempt) bool {
-	return j.priority != Start && c.senders[a.Box] > (a.sent+c.now)/2 && c.now-a.sent < longestQueue
+func (s *Step) isHeldByLead(j *job, a *attempt) bool {
+	return j.priority != Start && s.dealingsWith(a.Box).sentAt.get() > (a.sent+s.now)/2 && s.now-a.sent < longestQueue
 }
 
 // mayAskAgain reports whether a late request may be put to a second box, as far as a queue that has yet to show is concerned. If so, it counts that.
-func (c *chooser) mayAskAgain(j *job, late *attempt) bool {
-	if late.Mate || j.chunk == ChunkHashes || c.now-late.sent >= blindTime || c.flow.promptDue > late.sent+late.RTT {
+func (s *Step) mayAskAgain(j *job, late *attempt) bool {
+	if late.Mate || j.chunk == ChunkHashes || s.now-late.sent >= blindTime || s.flow.promptDue > late.sent+late.RTT {
 		return true
 	}
-	if c.flow.blind >= maxBlind {
+	if s.flow.blind >= maxBlind {
 		return false
 	}
-	c.flow.blind++
+	s.flow.blind++
 	return true
 }
 
 // isLost reports whether to give a request up.
-func (c *chooser) isLost(j *job, a *attempt) bool {
-	isQueued := c.queued(j, a) // first, since it may find that the box is sending
-	contact := c.view.Contact(a.Box)
-	rested := c.now - max(a.sent, c.senders[a.Box])
+func (s *Step) isLost(j *job, a *attempt) bool {
+	isQueued := s.queued(j, a) // first, since it may find that the box is sending
+	contact := s.view.Contact(a.Box)
+	rested := s.now - max(a.sent, s.dealingsWith(a.Box).sentAt.get())
 	switch {
 	case contact.Suspect && (a.Mate || !contact.MayAnswer):
 		return true
 	case contact.Suspect && !isQueued:
-		return c.mayAskAgain(j, a)
+		return s.mayAskAgain(j, a)
 	case !isQueued:
-		return c.now-a.sent >= lostAfter
+		return s.now-a.sent >= lostAfter
 	case a.Mate:
-		return len(j.waiters) == 0 && c.now-a.renewed >= lostAfter // by when the lead has dropped it
-	case contact.Suspect && c.isOvertaken(a):
-		return rested >= min(2*c.flow.took, lostAfter) // the link is full, but fast enough to show that this box has stopped
+		return len(j.waiters) == 0 && s.now-a.renewed >= lostAfter // by when the lead has dropped it
+	case contact.Suspect && s.isOvertaken(a):
+		return rested >= min(2*s.flow.took, lostAfter) // the link is full, but fast enough to show that this box has stopped
 	}
-	return rested >= c.longestRest(c.now)
+	return rested >= s.longestRest(s.now)
 }
 
 // isOvertaken reports whether a much later request has been answered.
-func (c *chooser) isOvertaken(a *attempt) bool {
-	return c.uplink.lastAnswered > a.sent+a.RTT+stalledAfter/2
+func (s *Step) isOvertaken(a *attempt) bool {
+	return s.uplink.lastAnswered > a.sent+a.RTT+stalledAfter/2
 }

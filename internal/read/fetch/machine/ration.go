@@ -36,7 +36,7 @@ const (
 
 // A ration is the reads' jobs that wait for room on the uplink.
 type ration struct {
-	// waiting has them in the order in which they came.
+	// waiting has them in the order in which they came, which is that of their turns.
 	waiting   []*job
 	wasChoked bool
 	// came is about the bytes that came in the rationedQueue before cameAt. rtt is the round trip of the last.
@@ -50,7 +50,12 @@ type ration struct {
 	lateSites map[roster.Site]bool
 }
 
-func (r *ration) add(j *job, from Source) {
+func (r *ration) add(j *job, from Source, now time.Duration) {
+	j.place = inRation
+	j.turn = now
+	if last := len(r.waiting) - 1; last >= 0 {
+		j.turn = max(now, r.waiting[last].turn+1)
+	}
 	j.rationedFrom = from.Site
 	r.waiting = append(r.waiting, j)
 }
@@ -64,9 +69,13 @@ func (r *ration) takeNext() *job {
 			break
 		}
 	}
-	at := slices.IndexFunc(r.waiting, func(j *job) bool { return j.version == newest.version })
-	next := r.waiting[at]
-	r.waiting = slices.Delete(r.waiting, at, at+1)
+	next := newest
+	for _, j := range newest.jobs {
+		if j.place == inRation && j.turn < next.turn {
+			next = j
+		}
+	}
+	r.waiting = withoutJob(r.waiting, next)
 	return next
 }
 
@@ -91,58 +100,58 @@ func (r *ration) noteChunk(a *attempt, bytes int, now time.Duration) {
 }
 
 // isRationed reports whether a job that would cross the uplink must wait for its ration.
-func (c *chooser) isRationed(j *job) bool {
-	if j.rec.Size <= slipBytes && c.now-c.flow.promptAt < rationedQueue {
+func (s *Step) isRationed(j *job) bool {
+	if j.rec.Size <= slipBytes && s.now-s.flow.promptAt < rationedQueue {
 		return false
 	}
 	switch {
 	case j.priority > Rest || len(j.waiters) == 0:
 		return false
-	case c.isChoked():
+	case s.isChoked():
 		return true
 	}
-	return j.priority == Start && (len(c.ration.waiting) > 0 || c.rationLeft() <= 0) // the rest of a read has a window
+	return j.priority == Start && (len(s.ration.waiting) > 0 || s.rationLeft() <= 0) // the rest of a read has a window
 }
 
 // isChoked stays true while any job waits, since it is the ration that has shortened the link's queue.
-func (c *chooser) isChoked() bool {
-	r := &c.ration
-	isLong := c.flow.known(c.now).Took >= rationAfter+c.ownDelay && c.now-r.clearAt >= rationedQueue
+func (s *Step) isChoked() bool {
+	r := &s.ration
+	isLong := s.flow.known(s.now).Took >= rationAfter+s.ownDelay() && s.now-r.clearAt >= rationedQueue
 	r.wasChoked = isLong || r.wasChoked && len(r.waiting) > 0
 	return r.wasChoked
 }
 
 // rationLeft is how many more bytes may be asked for.
-func (c *chooser) rationLeft() int {
+func (s *Step) rationLeft() int {
 	least := leastRation
-	if !c.isChoked() {
-		ofSite := max(siteBurst, int(c.uplink.proved*rationedQueue.Seconds()))
-		least = max(leastBurst, ofSite/c.view.BoxesInSite())
+	if !s.isChoked() {
+		ofSite := max(siteBurst, int(s.uplink.proved*rationedQueue.Seconds()))
+		least = max(leastBurst, ofSite/s.view.BoxesInSite())
 	}
-	onTheWay := rationedQueue + c.ration.rtt + c.ownDelay
-	lately := int(c.ration.cameLately(c.now) * onTheWay.Seconds() / rationedQueue.Seconds())
-	return max(least, lately) - c.uplink.inQueue.bytesBehind(c.ration.clearDue)
+	onTheWay := rationedQueue + s.ration.rtt + s.ownDelay()
+	lately := int(s.ration.cameLately(s.now) * onTheWay.Seconds() / rationedQueue.Seconds())
+	return max(least, lately) - s.uplink.inQueue.bytesBehind(s.ration.clearDue)
 }
 
 // releaseRation asks for as many of the waiting jobs as there is room for. One goes in each
 // rationedQueue in any case, to find out if the delay is only some source's.
-func (c *chooser) releaseRation() {
-	r := &c.ration
+func (s *Step) releaseRation() {
+	r := &s.ration
 	if len(r.waiting) == 0 {
 		return
 	}
-	room := c.rationLeft()
-	for len(r.waiting) > 0 && (room > 0 || c.now-r.askedAt >= rationedQueue) {
+	room := s.rationLeft()
+	for len(r.waiting) > 0 && (room > 0 || s.now-r.askedAt >= rationedQueue) {
 		j := r.takeNext()
-		c.dropLostRelays(j, c.now)
-		from, ok := c.choose(j)
-		c.proceed(j, from, ok)
+		j.dropLostRelays(s.now)
+		from, ok := s.choose(j)
+		s.proceed(j, from, ok)
 		if j.asking() && !j.ended && from.usesUplink() {
 			room -= j.bytes()
-			r.askedAt = c.now
+			r.askedAt = s.now
 		}
 	}
 	if len(r.waiting) > 0 {
-		c.wakeAt(r.askedAt + rationedQueue)
+		s.wakeAt(r.askedAt + rationedQueue)
 	}
 }

@@ -32,7 +32,7 @@ func (s *script) askedVersions() (versions []object.Version) {
 }
 
 func (s *script) answer(v object.Version) {
-	s.Arrived(Chunk{From: "near", Version: v, Data: bytesOf(0), Hash: object.Sum(bytesOf(0))}, s.now)
+	s.on(v, s.now).Arrived(Chunk{From: "near", Data: bytesOf(0), Hash: object.Sum(bytesOf(0))})
 }
 
 func TestOnAChokedUplinkStartsWaitInTheBoxAndTheNewestGoesFirst(t *testing.T) {
@@ -87,11 +87,11 @@ func TestASourceThatSendsNothingDoesNotUseUpTheRationForLong(t *testing.T) {
 // byVersion is a script's view in which its own version is only at far, and any other only at near.
 type byVersion struct{ *script }
 
-func (v byVersion) Sources(rec object.Record, _ int) []Source {
+func (v byVersion) Far(to []Source, rec *object.Record, _ int) []Source {
 	if rec.Version == v.rec.Version {
-		return []Source{far}
+		return append(to, far)
 	}
-	return []Source{near}
+	return append(to, near)
 }
 
 func TestADownloadFromOneSlowSourceHoldsUpAReadFromAnotherOnlyBriefly(t *testing.T) {
@@ -134,7 +134,7 @@ func TestADownloadFromOneSlowSourceHoldsUpAReadFromAnotherOnlyBriefly(t *testing
 	}
 }
 
-// A request can't be called off, so whatever is asked of a thin link will cross it.
+// What has been sent can't be called off, so whatever is asked of a thin link will cross it.
 func TestOnlyABurstsWorthOfStartsIsAskedForBeforeAnyHasComeAndTheRestCanBeCalledOff(t *testing.T) {
 	const reads = 1000
 	s := play(t, near)

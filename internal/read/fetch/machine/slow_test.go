@@ -36,8 +36,8 @@ func TestALateLeadIsHedgedWithinTheBudgetOnlyIfTheDelayIsItsOwn(t *testing.T) {
 	s.after(40 * ms).then("doubt lead")
 	contacts["lead"] = Contact{Service: 100 * ms}
 	effects := s.after(40 * ms).effects()
-	if !slices.Contains(effects, "ask second for 0") || s.Stats.Hedges != hedgeBurst {
-		t.Errorf("it made %d hedges: %v", s.Stats.Hedges, effects)
+	if !slices.Contains(effects, "ask second for 0") || s.Stats().Hedges != hedgeBurst {
+		t.Errorf("it made %d hedges: %v", s.Stats().Hedges, effects)
 	}
 }
 
@@ -49,9 +49,12 @@ func TestThousandsOfLateJobsAskForFewTicks(t *testing.T) {
 		s.want("a", Start, 0).effects()
 	}
 	ticks := 0
-	for end := s.now + 2000*ms; s.now < end; ticks++ {
-		s.Tick(s.now)
-		s.now = s.Flush(s.now).Wake
+	for end := s.now + 2000*ms; s.now < end; s.now = s.Flush(s.now).Wake {
+		s.ring(s.now) // which happens once to each, as it joins
+		if s.wake <= s.now {
+			ticks++
+			s.Tick(s.now)
+		}
 	}
 	if ticks > 40 {
 		t.Errorf("it asked for %d ticks in 2 s", ticks)

@@ -37,7 +37,7 @@ type townSite struct {
 }
 
 type townBox struct {
-	*Machine
+	*box
 	town        *town
 	site        *townSite
 	name        roster.Box
@@ -71,7 +71,7 @@ func (t *town) addSite(boxes int, speed float64, place time.Duration) *townSite 
 	s := &townSite{speed: speed, place: place}
 	for i := range boxes {
 		b := &townBox{town: t, site: s, name: roster.Box(fmt.Sprint(len(t.sites), "-", i)), connections: map[*townBox]*connection{}}
-		b.Machine = New(b)
+		b.box = newBox(b)
 		s.boxes = append(s.boxes, b)
 		t.boxes[b.name] = b
 	}
@@ -98,7 +98,12 @@ func (b *townBox) Starved() bool                         { return false }
 func (b *townBox) Arriving(roster.Box) time.Duration     { return 0 }
 func (b *townBox) Contact(roster.Box) Contact            { return Contact{MayAnswer: true} }
 
-func (b *townBox) Sources(rec object.Record, _ int) (sources []Source) {
+func (b *townBox) Lag() time.Duration  { return 0 }
+func (b *townBox) SpeedLimit() float64 { return 0 }
+
+func (b *townBox) Near(to []Source, _ *object.Record, _ int) []Source { return to }
+
+func (b *townBox) Far(sources []Source, rec *object.Record, _ int) []Source {
 	for _, h := range b.town.holders[rec.Version] {
 		sources = append(sources, Source{Box: h.name, Site: roster.Site(h.name[:len(h.name)-2]), RTT: b.site.rtt(h.site)})
 	}
@@ -138,7 +143,7 @@ func (b *townBox) flush() {
 	for _, a := range e.Asks {
 		asked[a.To.Box] = true
 		from := t.boxes[a.To.Box]
-		size := b.job(a.Version, a.Chunk).bytes()
+		size := b.transfers[a.Version].job(a.Chunk).bytes()
 		queues := max(0, b.site.out-t.now) + max(0, from.site.in-t.now)
 		t.after(a.To.RTT/2+queues+300*time.Microsecond, func() { from.connection(b).add(a, size) })
 	}
@@ -224,7 +229,7 @@ func (c *connection) send() {
 				c.send()
 			})
 			if isLast {
-				c.to.Arrived(Chunk{From: c.from.name, Version: s.Version, Chunk: s.Chunk, Data: zeros[:s.size]}, t.now)
+				c.to.on(s.Version, t.now).Arrived(Chunk{From: c.from.name, Chunk: s.Chunk, Data: zeros[:s.size]})
 				c.to.flush()
 			}
 		}

@@ -13,13 +13,13 @@ import (
 //
 // The silent holders of a version with several pieces are left to a search, which turns the reader's box from them for
 // all of it. If one lead hid their silence, each of the others would have to wait for them in its turn.
-func (c *chooser) isFloorLate(j *job, best Source, hasSource bool) bool {
+func (s *Step) isFloorLate(j *job, best Source, hasSource bool) bool {
 	isOnePiece := j.rec.Chunks() <= object.PieceChunks
 	switch {
 	case j.priority == Background:
 		return false
 	case hasSource && best.Role != NoReferral:
-		return isOnePiece && best.usesUplink() && c.ignores(best.Box)
+		return isOnePiece && best.usesUplink() && s.ignores(best.Box)
 	}
 	return slices.ContainsFunc(j.attempts, func(a attempt) bool {
 		return a.isTurnedBack || isOnePiece && a.open && a.Role != Lead && a.Role != Feeder
@@ -27,24 +27,23 @@ func (c *chooser) isFloorLate(j *job, best Source, hasSource bool) bool {
 }
 
 // chooseTrustedHolder finds the first that has not been asked, and is well.
-func (c *chooser) chooseTrustedHolder(j *job) (Source, bool) {
-	for _, s := range c.view.TrustedHolders(j.rec) {
-		contact := c.view.Contact(s.Box)
-		if !j.tried(s) && !contact.Suspect && !contact.Slow && !c.ignores(s.Box) {
-			s.IsKept = true
-			return s, true
+func (s *Step) chooseTrustedHolder(j *job) (Source, bool) {
+	for _, from := range s.view.TrustedHolders(j.rec) {
+		if !j.tried(from) && s.isWell(from) {
+			from.IsKept = true
+			return from, true
 		}
 	}
 	return Source{}, false
 }
 
 // giveUpIgnored follows a trusted holder's answer. The version's other chunks would each have had to wait for the same holders.
-func (c *chooser) giveUpIgnored(answered *job) {
+func (s *Step) giveUpIgnored(answered *job) {
 	for _, j := range answered.jobs {
 		for i := range j.attempts {
-			if a := &j.attempts[i]; j != answered && a.open && a.usesUplink() && c.ignores(a.Box) {
-				c.close(j, a)
-				c.queue(j)
+			if a := &j.attempts[i]; j != answered && a.open && a.usesUplink() && s.ignores(a.Box) {
+				s.close(a)
+				s.queue(j)
 			}
 		}
 	}

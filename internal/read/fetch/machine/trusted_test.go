@@ -29,8 +29,8 @@ func TestATrustedHolderIsAskedOnceEveryHolderIsLate(t *testing.T) {
 		t.Fatalf("it made these requests: %v", asks)
 	}
 	s.send("depot", 0, bytesOf(0)).then("ask depot for 9", "give ann 0")
-	if s.hedges > 0 {
-		t.Errorf("%v hedges were not given back", s.hedges)
+	if s.hedges.spent() > 0 {
+		t.Errorf("%v hedges were not given back", s.hedges.spent())
 	}
 	s.want("ann", Start, 1).then("ask depot for 1")
 	s.send("near", 0, bytesOf(0)).want("ann", Start, 2).then("ask near for 2")

@@ -269,7 +269,7 @@ func (u *uplink) asked(s Source, bytes int, now time.Duration) flight {
 	return f
 }
 
-func (u *uplink) ended(f flight) {
+func (u *uplink) ended(f *flight) {
 	u.inQueue.remove(f.queued)
 	u.owed -= f.bytes
 	f.path.owed -= f.bytes
@@ -287,7 +287,7 @@ func (u *uplink) ended(f flight) {
 	}
 }
 
-func (u *uplink) arrived(f flight, took, now time.Duration) {
+func (u *uplink) arrived(f *flight, took, now time.Duration) {
 	took = max(took, f.rtt) // it may seem less, if time was allowed for a handshake that wasn't needed
 	p := f.path
 	rtt := max(f.rtt, ownQueue).Seconds()
@@ -332,7 +332,7 @@ func (u *uplink) reconsider(p *path, near, far sample, isLate bool) {
 
 // resize moves the window once a round: down if even the round's quickest chunk met a queue, and up if the window held
 // a request back. beyond is a chunk's time, less its round trip and its wait for chunks that were asked for with it.
-func (u *uplink) resize(f flight, beyond, rtt float64, sent, now time.Duration) {
+func (u *uplink) resize(f *flight, beyond, rtt float64, sent, now time.Duration) {
 	if f.alone {
 		u.lone += (beyond - u.lone) * weight
 	}

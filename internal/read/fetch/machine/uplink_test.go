@@ -99,8 +99,8 @@ func TestASlowUplinkIsNoReasonToAskAFartherSource(t *testing.T) {
 	for range 30 {
 		p.fetch(Start, object.PieceChunks)
 	}
-	if p.asked["far"] > int(p.Stats.Hedges) {
-		t.Errorf("it asked %v, with %d hedges", p.asked, p.Stats.Hedges)
+	if p.asked["far"] > int(p.Stats().Hedges) {
+		t.Errorf("it asked %v, with %d hedges", p.asked, p.Stats().Hedges)
 	}
 }
 
