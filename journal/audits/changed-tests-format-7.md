@@ -10,7 +10,7 @@ No judge may blame less, and no fault test have a looser limit, unless the test 
 
 Two tests that are new with this format were loosened afterwards, and stay so:
 
-- `lab/trashmodel` excuses [a known bug](../bugs/returning-box-judges-parts-apart.md) by judging none of a returning box's deletions in a step in which it lost a new part. That is wider than the symptom.
+- `lab/trashmodel` excuses [a known bug](../bugs/returning-box-judges-parts-apart.md). At first it judged none of a returning box's deletions in a step in which that lost a new part. It has been [narrowed](#later-changes).
 - A test that five late voters elect a leader at the first try depended on chance. Its successor plays messages to one seat, and holds no election.
 
 ## Looser, with a reason
@@ -41,3 +41,15 @@ Four passing tests required what is an open bug, and a fifth stopped short of on
 [a full network's last copies](../bugs/repair-leaves-no-room-for-last-copies.md), [a restore at a new address](../bugs/restore-gives-up-what-boxes-behind-nat-have.md),
 [a first range that comes last](../bugs/s3-first-range-comes-last.md), [a hung sync](../bugs/hung-sync-refuses-changed-names.md) and [a stolen stand-in](../bugs/stolen-stand-in-has-a-thin-links-time.md).
 So do three that had no test: [a false sync](../bugs/k10-stolen-box-says-it-has-synced.md), [an image that is put back](../bugs/k17-restored-image-serves-a-deleted-file.md) and [a clock that lost time](../bugs/k40-slow-clock-prolongs-a-link.md).
+
+## Later changes
+
+Each was read by somebody who did not write it, unless its row says otherwise.
+
+| change | verdict |
+| --- | --- |
+| `f451d868` narrows the trash model's excuse. | Fair, and stricter than before. A part that is new to the trash of the box that was off may go alone, and may push others out only if its whole version has no room. Every other test of that step is made. It is still wider than the bug in one way: it covers floor copies, which the bug spares. |
+| `95803dff` lets a repair take the trash's room in that model. | Fair, since the product [does so on purpose](../bugs/open-upload-lets-the-trash-block-repair.md). It holds only at another box than the one that is off, and only if the disk was then too full for that one's largest file. It does not check that a repair took place. |
+| `ad0b7276` has the harness's reboot end a box's notes in memory. | Fair. A real reboot empties `/dev/shm`, and the harness had shown a new boot beside old notes, which no machine does. No limit, timing or assertion changed. A box that is started again after such a reboot loses its notes again, which asks more of it. |
+| `681a6da2` allows the test of rolling kills [one 503](../bugs/retry-is-overtaken-by-its-first-try.md). | Fair, as checked by a second reader. The docs promise that answer. It is allowed once, only after a try that a kill cut short, and only if the name then has that try's bytes. |
+| A dead box's repair may take [a third entry](../bugs/two-stewards-record-one-silence.md), if two stewards record its silence within 100 ms. | It awaits a second reader. |

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"reflect"
 	"slices"
+	"time"
 
 	"harborline.example/tidewater/internal/ledger"
 	"harborline.example/tidewater/internal/object"
@@ -146,10 +148,23 @@ func (l *Log) CustodyEntries() int {
 	return len(l.custody)
 }
 
+// CrossedSilences counts those of them that only repeat the silences of the entry before, and came too soon to have known of it.
+func (l *Log) CrossedSilences() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.crossedSilences
+}
+
 // ChangeCustody records a change, as a trusted box may.
 func (l *Log) ChangeCustody(change object.CustodyChange) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	const crossingTime = 100 * time.Millisecond // less than a steward rests between two entries of its own
+	repeat := object.CustodyChange{Silent: l.custody[object.Version(len(l.changes))].Silent}
+	if time.Since(l.custodyChanged) < crossingTime && reflect.DeepEqual(change, repeat) {
+		l.crossedSilences++
+	}
+	l.custodyChanged = time.Now()
 	l.changes = append(l.changes, ledger.Change{})
 	l.custody[object.Version(len(l.changes))] = change
 }

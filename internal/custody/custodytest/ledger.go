@@ -42,7 +42,10 @@ type Log struct {
 	announced  map[roster.Box][]object.CopysetID
 	// custody has the entries that change who holds what, by position.
 	custody map[object.Version]object.CustodyChange
-	tables  *tables
+	// custodyChanged is when the last of those was made.
+	custodyChanged  time.Time
+	crossedSilences int
+	tables          *tables
 	// smallestDisk sizes every copyset. It never changes.
 	smallestDisk int64
 }

@@ -27,7 +27,9 @@ func TestADeadBoxsSmallCopiesAreRemadeByTwoEntriesAndAFewMessages(t *testing.T) 
 		n.Crash("s3-0")
 		time.Sleep(deadline)
 		expectFloors(n, records, "s3-0")
-		const entries = 2 // its steward records its silence, and the planner its stand-ins
+		// Its steward records its silence, and the planner its stand-ins. The deputy times the silence
+		// by its own probes, so its grace may end at the same moment as the steward's.
+		entries := 2 + min(1, n.Log.CrossedSilences())
 		if n.Log.CustodyEntries() > entries || messages.Load() > 100 {
 			t.Errorf("that took %d entries and %d messages", n.Log.CustodyEntries(), messages.Load())
 		}
