@@ -44,7 +44,6 @@ func (c *Catalog) Apply(entries []chain.Entry, changed func(Change)) {
 				after.members = s.membersAfter()
 				s.changes = append(s.changes, Change{Roster: true})
 			}
-			edit.Put(summary, "", encodeRow(after.summary))
 			edit.Mirror = after
 			c.folders.follow(&edit.View, s.indexed)
 			c.hasUntoldErasure.Store(slices.ContainsFunc(s.changes, func(change Change) bool { return change.Erased }))

@@ -21,7 +21,7 @@ const (
 	results      tables.Table = 'q' // Until, RequestID → Result
 	boxes        tables.Table = 'b' // box → enrolment
 	settings     tables.Table = 's' // key → value
-	summary      tables.Table = 'h' // "" → Summary
+	summary      tables.Table = 'h' // "" → Summary, only at a checkpoint; the mirror has the present one
 	horizons     tables.Table = 'f' // bucket → the highest of its deletions that has been forgotten
 	buckets      tables.Table = 'k' // bucket → object.Bucket
 	staged       tables.Table = 'g' // as names → how many records refer to that staged version
@@ -135,6 +135,7 @@ type Catalog struct {
 	// hasUntoldErasure is set from before an edit with an erasure is visible until Apply has told of it.
 	hasUntoldErasure atomic.Bool
 	tracksChanges    atomic.Bool
+	isClosed         atomic.Bool
 
 	// Each command and change is a kilobyte, so Apply uses the same room again.
 	commands []Command
@@ -172,6 +173,7 @@ func readMembers(v *tables.View) *membership {
 // Close closes the file without flushing. From then on the catalogue is at position
 // zero, so that what can no longer be read is not mistaken for erased.
 func (c *Catalog) Close() error {
+	c.isClosed.Store(true)
 	c.mirrorSummary(Summary{})
 	defer c.versions.clear()
 	return c.store.Close()

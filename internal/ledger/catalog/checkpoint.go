@@ -55,12 +55,20 @@ type cutter struct {
 	last           Checkpoint
 	tick           uint64
 	entries, bytes int
+	// hasBegun is set once the summary of the last cut has been deleted.
+	hasBegun bool
 }
 
 func cutterAt(s *Summary) cutter { return cutter{last: s.checkpoint(), tick: s.Tick} }
 
-// begin starts an edit. The summary is written at the end of each, and must not count, since boxes get entries in different batches.
-func (*cutter) begin(edit *tables.Edit) { edit.Delete(summary, "") }
+// begin starts an edit. The first after a cut deletes that cut's summary, which it outdates.
+// The deletion counts among the changes that make the next cut due, on every box and in every release.
+func (c *cutter) begin(edit *tables.Edit) {
+	if !c.hasBegun {
+		c.hasBegun = true
+		edit.Delete(summary, "")
+	}
+}
 
 // follow cuts a checkpoint after an entry, if one is due. Boxes may have been migrated, restored or recovered at
 // different positions, so at a new format, epoch or origin they all write their pages afresh.
@@ -117,7 +125,7 @@ func (c *Catalog) Adopt(branch *Catalog) error {
 	c.caching.Lock()
 	defer c.caching.Unlock()
 	return c.store.Adopt(branch.store, func(v *tables.View) {
-		c.load(v)
+		c.load(v, mirrorOf(v).summary)
 		c.cutter = branch.cutter
 	})
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"harborline.example/tidewater/internal/ledger/chain"
@@ -33,11 +34,14 @@ type row struct {
 func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 	var s Summary
 	err := c.store.Export(func(v *tables.View) (err error) {
-		s, _ = get[Summary](v, summary, "")
+		if c.isClosed.Load() { // the view may have the summary that Close leaves
+			return fmt.Errorf("export %s: %w", c.path, os.ErrClosed)
+		}
+		s = mirrorOf(v).summary
 		var page []row
 		size := 0
 		for t := range tables.Table(math.MaxUint8) {
-			v.Ascend(t, "", func(key string, value []byte) bool {
+			ascendExported(v, t, func(key string, value []byte) bool {
 				page = append(page, row{Table: t, Key: []byte(key), Value: value})
 				size += len(key) + len(value)
 				if size >= leastPageBytes && endsPage(key, value) || size >= maxPageBytes {
@@ -54,6 +58,15 @@ func (c *Catalog) Export(emit func(page []byte) error) (chain.Mark, error) {
 		return emit(wire.Encode(page))
 	})
 	return s.Mark, err
+}
+
+// ascendExported visits a table's rows, as they would be if a checkpoint were cut now.
+func ascendExported(v *tables.View, t tables.Table, visit func(key string, value []byte) bool) {
+	if t == summary {
+		visit("", encodeRow(mirrorOf(v).summary))
+	} else {
+		v.Ascend(t, "", visit)
+	}
 }
 
 // endsPage picks the rows that may end a page. It goes by the row alone, and not by those before it, so two

@@ -102,13 +102,16 @@ func hasEndedToken(v *tables.View, c *Command, s *Summary) bool {
 		unixMs = c.dateAt(s.Time)
 	}
 	return slices.ContainsFunc(c.Tokens, func(id string) bool {
-		return grantOf(v, id).HasEnded(unixMs) || s.Format >= Format7 && isRevoked(v, id)
+		grant := grantOf(v, id)
+		return grant.HasEnded(unixMs) || s.Format >= Format7 && isRevokedWithMakers(v, grant)
 	})
 }
 
 // isRevoked reports whether a token, or any that it came from, has been revoked.
-func isRevoked(v *tables.View, id string) bool {
-	return grantOf(v, id).WithMakers(func(id string) access.Grant { return grantOf(v, id) }).Revoked
+func isRevoked(v *tables.View, id string) bool { return isRevokedWithMakers(v, grantOf(v, id)) }
+
+func isRevokedWithMakers(v *tables.View, grant access.Grant) bool {
+	return grant.WithMakers(func(id string) access.Grant { return grantOf(v, id) }).Revoked
 }
 
 func grantOf(v *tables.View, id string) access.Grant {

@@ -26,7 +26,7 @@ func AreRoutine(entries []chain.Entry) bool {
 }
 
 // Drafts yields the record that each publish among some entries will make, unless it is refused.
-// Each has its version, and otherwise only what its publisher gave.
+// Each has its version, and otherwise only the fields that an entry has in a fixed order.
 func Drafts(entries []chain.Entry) iter.Seq[*object.Record] {
 	return func(yield func(*object.Record) bool) {
 		var c Command
@@ -34,9 +34,11 @@ func Drafts(entries []chain.Entry) iter.Seq[*object.Record] {
 			if !chain.IsCompact(e.Command) {
 				continue
 			}
-			c = commandOf(e.Command)
+			c = Command{}
+			fields := coder{data: e.Command[1:], isReading: true}
+			fields.command(&c)
 			c.Record.Version = e.Position
-			if c.Op == OpPublish && !yield(&c.Record) {
+			if c.Op == OpPublish && !fields.isCutShort && !yield(&c.Record) {
 				return
 			}
 		}

@@ -115,8 +115,7 @@ func isUninvited(v *tables.View, c Command) bool {
 
 // mayHaveLostCount reports whether a recovery may have given up the joins that used a token up. Their boxes need not come back to say so.
 func mayHaveLostCount(v *tables.View, a roster.Admission) bool {
-	s, _ := get[Summary](v, summary, "")
-	return a.CanBeUsedUp() && a.MadeUnix < time.UnixMilli(s.RecoveredUnixMs).Unix()
+	return a.CanBeUsedUp() && a.MadeUnix < time.UnixMilli(mirrorOf(v).summary.RecoveredUnixMs).Unix()
 }
 
 // redeem counts a newcomer against its join token. A box that asks again is not counted twice.

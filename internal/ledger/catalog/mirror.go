@@ -39,21 +39,25 @@ func (c *Catalog) remember(v *tables.View, put func()) {
 	}
 }
 
-// load makes the mirror afresh from the rows, and empties the caches.
-func (c *Catalog) load(v *tables.View) {
+// load makes the mirror afresh from the rows and their summary, and empties the caches.
+func (c *Catalog) load(v *tables.View, s Summary) {
 	c.newest.clear()
 	c.versions.clear()
 	c.folders.forgetUnder("")
 	c.past.Store(nil)
-	m := &mirror{members: readMembers(v), buckets: indexBuckets(v)}
-	m.summary, _ = get[Summary](v, summary, "")
-	v.Mirror = m
-	c.cutter = cutterAt(&m.summary)
+	v.Mirror = &mirror{summary: s, members: readMembers(v), buckets: indexBuckets(v)}
+	c.cutter = cutterAt(&s)
 }
 
-func (c *Catalog) reload() { c.update(func(e *tables.Edit) { c.load(&e.View) }) }
+// reload is load for rows that are a checkpoint's or a backup's, and so have their summary among them.
+func (c *Catalog) reload() {
+	c.update(func(e *tables.Edit) {
+		s, _ := get[Summary](&e.View, summary, "")
+		c.load(&e.View, s)
+	})
+}
 
-// mirrorSummary replaces the mirror's summary, and not its row.
+// mirrorSummary replaces the mirror's summary.
 func (c *Catalog) mirrorSummary(s Summary) {
 	c.update(func(e *tables.Edit) {
 		m := *mirrorOf(&e.View)
