@@ -112,7 +112,7 @@ func (rp *Repairer) describe(o *orphan) bool {
 	}
 	rec, err := rp.cfg.Floor.Describe(upload)
 	if errors.Is(err, fs.ErrNotExist) {
-		rp.cfg.Floor.Forget(upload)
+		rp.cfg.Floor.ForgetIfMissing(upload)
 	}
 	if err != nil {
 		return false

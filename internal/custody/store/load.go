@@ -73,7 +73,7 @@ func (f *Floor) replaceFolder(dir string) error {
 	for label := range f.All() {
 		c := f.find(label.Upload)
 		if c.dir() == dir && f.disk.Rename(aside+"/"+path.Base(c.path()), c.path()) != nil {
-			f.Forget(label.Upload)
+			f.forget(label.Upload)
 		}
 	}
 	return f.disk.SyncDir(dir)

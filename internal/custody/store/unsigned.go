@@ -39,11 +39,18 @@ func (f *Floor) Describe(upload object.UploadID) (object.Record, error) {
 	return rec, nil
 }
 
-// Forget gives up an upload whose file is not there. It removes nothing, so a file that was only
-// out of sight is found at the next start.
-func (f *Floor) Forget(upload object.UploadID) {
+// ForgetIfMissing gives up an upload's file if it is not there. That may be another than the caller has just missed.
+// It removes nothing, so a file that was only out of sight is found at the next start.
+func (f *Floor) ForgetIfMissing(upload object.UploadID) {
 	defer f.locks.lock(upload)()
-	f.forget(upload)
+	c := f.find(upload)
+	if !c.exists() {
+		return
+	}
+	_, err := f.disk.Stat(c.path())
+	if errors.Is(err, fs.ErrNotExist) {
+		f.forget(upload)
+	}
 }
 
 // Relabel makes an upload's file that of another upload, durably, if it has that one's bytes. It
