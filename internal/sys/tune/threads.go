@@ -70,7 +70,7 @@ type governor struct {
 	// widenedAt keeps a surge from being taken for calm by a review that comes just as it begins.
 	widenedAt time.Time
 	// overdue runs missLook. wasBusy is set if that has found goroutines ready since the last look.
-	overdue *time.Timer
+	overdue sleep.Alarm
 	wasBusy bool
 }
 
@@ -92,6 +92,7 @@ func FollowLoad(ctx context.Context) error {
 		most: runtime.GOMAXPROCS(0), setThreads: runtime.GOMAXPROCS, cpuTime: cpuTime, countReady: countReady,
 		began: now.at, atLook: now, atReview: now,
 	}
+	g.overdue.Ring = g.missLook
 	if !running.CompareAndSwap(nil, g) {
 		return nil
 	}
@@ -133,15 +134,7 @@ func (g *governor) look(at time.Time) {
 	}
 	g.atLook = now
 	g.wasBusy = false
-	g.expectLookLocked(lookOverdue)
-}
-
-func (g *governor) expectLookLocked(within time.Duration) {
-	if g.overdue == nil {
-		g.overdue = time.AfterFunc(within, g.missLook)
-	} else {
-		g.overdue.Reset(within)
-	}
+	g.overdue.Set(lookOverdue)
 }
 
 // missLook tells a process that has had nothing to read from one that has had no time to.
@@ -154,7 +147,7 @@ func (g *governor) missLook() {
 		g.widenLocked(time.Now())
 	default:
 		g.wasBusy = true
-		g.expectLookLocked(recheckAfter)
+		g.overdue.Set(recheckAfter)
 	}
 }
 

@@ -21,7 +21,7 @@ func newProcess() *process {
 	p := &process{now: load{at: time.Unix(1000, 0)}, threads: allThreads}
 	p.most = allThreads
 	p.atReview = p.now
-	p.overdue = time.NewTimer(time.Hour) // which runs nothing
+	p.overdue.Ring = func() {}
 	p.cpuTime = func() time.Duration { return p.now.cpu }
 	p.setThreads = func(n int) int {
 		p.threads = n
@@ -123,7 +123,7 @@ func TestAProcessThatHasNoTimeToLookGetsAllThreadsAndOneThatHasNothingToReadDoes
 				}
 				return 0
 			}
-			p.overdue = nil
+			p.overdue.Ring = p.missLook
 			p.look(p.now.at)
 			time.Sleep(lookOverdue + recheckAfter)
 			synctest.Wait()
