@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"unsafe"
 )
 
 // A Lap is for one goroutine at a time. A byte from pipeIn to pipeOut waits in the runtime's poller behind every socket that was ready before it.
@@ -25,16 +26,24 @@ func (l Lap) Close() error { return errors.Join(l.pipeIn.Close(), l.pipeOut.Clos
 
 // Pass lets one round go by.
 func (l Lap) Pass() {
-	var token [1]byte
 	isSent := false
-	raw, _ := l.pipeOut.SyscallConn() // fails only for a nil file
-	_ = raw.Read(func(fd uintptr) (isDone bool) {
+	in, _ := l.pipeIn.SyscallConn() // which fails only for a nil file
+	out, _ := l.pipeOut.SyscallConn()
+	_ = out.Read(func(fd uintptr) (isDone bool) {
 		if !isSent {
 			isSent = true
-			_, err := l.pipeIn.Write(token[:])
-			return err != nil
+			isPut := false
+			_ = in.Control(func(fd uintptr) { isPut = moveByte(syscall.SYS_WRITE, fd) })
+			return !isPut
 		}
-		_, _ = syscall.Read(int(fd), token[:]) // it is there
+		moveByte(syscall.SYS_READ, fd) // it is there
 		return true
 	})
+}
+
+// moveByte can't block, so the scheduler is not told of it. That would wake the runtime's monitor thread.
+func moveByte(call, fd uintptr) bool {
+	var token byte
+	_, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&token)), 1)
+	return errno == 0
 }
