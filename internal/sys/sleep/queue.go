@@ -47,6 +47,15 @@ func (t *Ticket) Stop() {
 	t.queue.waiting.Remove(t.place) // which does nothing the second time
 }
 
+// RingAll ends the present waits now.
+func (q *Queue) RingAll() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for q.waiting.Len() > 0 {
+		go q.waiting.Remove(q.waiting.Front()).(*Ticket).ring()
+	}
+}
+
 func (q *Queue) ringDue() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
