@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +37,9 @@ func distance(a, b int64) int64 { return max(a-b, b-a) }
 // stepBetween finds the step with the least offsets. It reports false if they are too large.
 func stepBetween(from, to coordinates) (s step, ok bool) {
 	for i := range from {
+		if from[i] == to[i] { // as most are, or are missing
+			continue
+		}
 		for _, shift := range [...]int8{-1, 1} {
 			// Among small numbers, the next is also the double.
 			if gap := distance(shifted(from[i], s.shifts[i]), to[i]); gap > 1 && distance(shifted(from[i], shift), to[i]) < gap {
@@ -144,17 +146,27 @@ func (p *pattern) count(s step) {
 	}
 }
 
+// rank puts a step among the usual ones, behind those that are taken as often. Among names that are read
+// in no order hundreds are offered, and sorting them all took a fourteenth of a busy box.
+func (p *pattern) rank(s *step, share float32) {
+	at := len(p.usual)
+	for at > 0 && p.usual[at-1].taken < share {
+		at--
+	}
+	if at < maxUsualSteps {
+		p.usual = slices.Insert(p.usual[:min(len(p.usual), maxUsualSteps-1)], at, countedStep{step: *s, taken: share})
+	}
+}
+
 // choose finds the usual steps, and lets old counts fade.
 func (p *pattern) choose() {
 	p.usual = p.usual[:0]
 	for i := range p.counts {
 		// Any two reads make a step, so the first time that it is taken shows nothing.
 		if share := (p.counts[i].taken - 1) / (p.reads + priorVisits); share >= leastStepShare {
-			p.usual = append(p.usual, countedStep{step: p.counts[i].step, taken: share})
+			p.rank(&p.counts[i].step, share)
 		}
 	}
-	slices.SortStableFunc(p.usual, func(a, b countedStep) int { return cmp.Compare(b.taken, a.taken) })
-	p.usual = p.usual[:min(len(p.usual), maxUsualSteps)]
 	p.reach = 0
 	for _, s := range p.usual {
 		p.reach += s.taken * s.taken

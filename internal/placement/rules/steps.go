@@ -127,7 +127,12 @@ func (s *Steps) patternOf(name *numberedName) *pattern {
 
 // destinations takes the usual steps from each departure, and lists the places that are worth a guess, strongest first.
 func destinations(departures []departure) (found []destination) {
-	index := map[place]int{}
+	most := 0
+	for i := range departures {
+		most += len(departures[i].pattern.usual)
+	}
+	index := make(map[place]int, most)
+	found = make([]destination, 0, most)
 	for i := range departures {
 		from := &departures[i]
 		text := from.text(0)

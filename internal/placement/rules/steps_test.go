@@ -132,3 +132,18 @@ func BenchmarkStepsFromOneViewOfAMap(b *testing.B) {
 		steps.Read(view, now)
 	}
 }
+
+func BenchmarkStepsAmongNamesThatAreReadInNoOrder(b *testing.B) {
+	steps := NewSteps()
+	popularity := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 1, 3000)
+	var now time.Duration
+	for b.Loop() {
+		var burst []object.Name
+		for range 16 {
+			n := popularity.Uint64()
+			burst = append(burst, object.Name(fmt.Sprintf("app/%d/%d", n/500, n)))
+		}
+		now += BurstTime
+		steps.Read(burst, now)
+	}
+}
