@@ -65,11 +65,15 @@ func (fe *Frontend) serveGiveUp(w http.ResponseWriter, r *http.Request, path str
 	if mark == nil {
 		return object.Refuse(object.Malformed, "say which write to give up, by %s", headerWriteID)
 	}
-	ctx, _, err := fe.authenticatePublisher(r, mark.Name.Bucket())
+	ctx, grant, err := fe.authenticatePublisher(r, mark.Name.Bucket())
 	if err != nil {
 		return err
 	}
 	if _, err := fe.cfg.Catalog.RefuseMarked(caller.Itself(ctx), mark, object.Conflict); err != nil {
+		return err
+	}
+	// The ledger tests no refusal's token, since a refusal changes no name. The box has now heard of any revocation before it.
+	if err := fe.cfg.Keyring.Recheck(grant); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

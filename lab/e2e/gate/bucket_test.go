@@ -59,6 +59,9 @@ func (b *bucket) send(box *harness.Box, as keys, r request) *net.TCPConn {
 	} else {
 		message.Header.Set("Authorization", "Bearer "+as.Token)
 	}
+	if strings.HasPrefix(target, "/-/give-up/") {
+		message.Header.Set("Tidewater-Write-Id", "held")
+	}
 	conn := must(net.Dial("tcp", message.URL.Host)).(*net.TCPConn)
 	return must(conn, message.Write(conn))
 }

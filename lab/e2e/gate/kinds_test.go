@@ -64,6 +64,7 @@ func allKinds(certificate func() string) map[string]kind {
 		"web -/stage":                {prepare: always(web("PUT /-/stage/{bucket}/k", "old"))},
 		"web -/deploy":               {prepare: func(b *bucket) request { return b.release("1") }, later: rewrite},
 		"web -/deploy, of an upload": {prepare: (*bucket).releaseByUpload, later: rewrite},
+		"web -/give-up":              {prepare: always(web("POST /-/give-up/{bucket}/k", ""))},
 		"web -/uploads":              {prepare: always(web("POST /-/uploads/{bucket}", `{"root": "00"}`))},
 		"web -/rollback": {later: rewrite, prepare: func(b *bucket) request {
 			b.must(b.release("1"))
@@ -151,7 +152,7 @@ var outsideTheLedger = []string{
 func routes(t *testing.T) []string {
 	found := []string{"web PUT", "web DELETE"}
 	for _, search := range []struct{ port, pattern, route string }{
-		{port: "web", pattern: `"(-/\w+)/?"`, route: "$1"},
+		{port: "web", pattern: `"(-/[\w-]+)/?"`, route: "$1"},
 		{port: "s3", pattern: `level: +(\w+),\s+method: +"(PUT|POST|PATCH|DELETE)",(?:\s+parameter: +"(\w+)")?`, route: "$1 $2 $3"},
 		{port: "admin", pattern: `"((?:PUT|POST|PATCH|DELETE) /[^"]*)"`, route: "$1"},
 		{port: "admin", pattern: `routeDrain\(http\.MethodPost`, route: "POST /v1/drain/{box}"},
