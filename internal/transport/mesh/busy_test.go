@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"harborline.example/tidewater/internal/transport/budget"
 )
 
 // queueAt gives each busy box a queue of a new length ten times a second, which delays all that it sends and receives.
@@ -104,5 +106,28 @@ func TestABadCableIsFoundInABusySite(t *testing.T) {
 		v.queueAt(v.mates, 10*time.Millisecond, 10*time.Second, nil)
 		v.queueAt(v.mates, 10*time.Millisecond, 3*time.Second, v.mates[2])
 		v.expectSlow("after 3 s", v.mates[2])
+	})
+}
+
+func TestASiteWhoseBoxesAreLateNowAndThenSendsFewProbes(t *testing.T) {
+	scenario(t, func(t *testing.T, w *world) {
+		const seconds = 30
+		v := newVenue(w, 12)
+		for i := range 10 * seconds {
+			for _, h := range v.mates {
+				h.Budget().Earn(budget.Guess, budget.Cost{Messages: 20}) // as its reads would
+			}
+			v.lag(0, func(a, b *host) bool { return true })
+			v.setCable(v.mates[i%len(v.mates)], 30*time.Millisecond)
+			v.work(100 * time.Millisecond)
+		}
+		var pings int64
+		for _, h := range v.mates {
+			pings += h.pings()
+		}
+		rate := float64(pings) / seconds / float64(len(v.mates))
+		if rate > 4 {
+			t.Errorf("a box sent or answered %.1f probes a second", rate)
+		}
 	})
 }

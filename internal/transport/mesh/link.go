@@ -39,6 +39,8 @@ type link struct {
 	onTrial    bool
 	probeBytes int
 	triedAt    time.Time
+	// lateInRow counts a site-mate's latest answers, if they were late.
+	lateInRow atomic.Int32
 	// promptAt is when a box of another site last answered in time.
 	promptAt liveness.Instant
 

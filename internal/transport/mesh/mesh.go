@@ -123,6 +123,8 @@ type Mesh struct {
 	usualControl time.Duration
 	// diskDoubtedAt is when a trial last began for no more reason than that work was late.
 	diskDoubtedAt time.Time
+	// nextDoubt is the earliest for a trial that rests on one late answer.
+	nextDoubt time.Time
 	// heldBytes is the sum of the links' held notices.
 	heldBytes int
 	// Lanes that this box has opened or is opening, and that others have opened to it.

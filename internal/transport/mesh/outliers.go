@@ -18,6 +18,11 @@ const (
 	// A box is not tried again for trialRest.
 	trialRest    = 500 * time.Millisecond
 	diskDoubtGap = time.Second
+	// Each probe that leads to no verdict puts off the next mere doubt by doubtRest, up to longestDoubtRest.
+	doubtRest        = time.Second
+	longestDoubtRest = 10 * time.Second
+	// plainLateInRow answers in a row are more than a doubt.
+	plainLateInRow = 3
 	// An outlier is cleared by probes of mateProbeBytes. A dozen packets meet losses that one would
 	// miss.
 	mateProbeBytes = 16 << 10
@@ -56,6 +61,10 @@ func (c *connection) weighAnswer(path liveness.Path, took time.Duration) {
 	case path.Far:
 		c.link.promptAt.Store(now)
 		m.farPromptAt.Store(now)
+	case isLate:
+		c.link.lateInRow.Add(1)
+	default:
+		c.link.lateInRow.Store(0)
 	}
 	if !isLate || m.isLate() || !m.mu.TryLock() {
 		return
@@ -85,8 +94,20 @@ func (m *Mesh) weighMatesLocked(now time.Time) {
 	m.usualControl = controls[(len(controls)-1)/2]
 }
 
-// doubtLocked puts a site-mate that has been late on trial, unless it has just been tried.
-func (m *Mesh) doubtLocked(l *link) { m.beginTrialLocked(l, 0) }
+// doubtLocked puts a site-mate that has been late on trial. Where all are late now and then, such
+// trials find nothing, so they are paced by what they cost. One that is plainly late waits for no turn.
+func (m *Mesh) doubtLocked(l *link) {
+	isPlain := l.lateInRow.Load() >= plainLateInRow || l.alive.Service() >= liveness.LateLag
+	if isPlain || !time.Now().Before(m.nextDoubt) {
+		m.beginTrialLocked(l, 0)
+	}
+}
+
+// restDoubtsLocked counts the probes of a trial that has reached no verdict yet.
+func (m *Mesh) restDoubtsLocked(probes int) {
+	rest := max(0, time.Until(m.nextDoubt)) + time.Duration(probes)*doubtRest
+	m.nextDoubt = time.Now().Add(min(rest, longestDoubtRest))
+}
 
 // askAfterDiskLocked tries a site-mate whose work is late, since no ping shows a slow disk. Most
 // such work is waiting for another site, and a box whose disk is slow invites the rest once one has
@@ -129,6 +150,7 @@ func (m *Mesh) beginTrialLocked(l *link, bytes int) {
 		l.triedAt = time.Now()
 		return
 	}
+	m.restDoubtsLocked(1)
 	l.onTrial = true
 	l.probeBytes = bytes
 	m.workers.Go(func() { m.try(c, bytes) })
@@ -192,6 +214,11 @@ func (m *Mesh) weigh(r round, probe liveness.Probe) (gap time.Duration, more boo
 	trial := &l.alive.Trial
 	was := trial.Outlier()
 	trial.Weigh(probe, m.maySpareMateLocked(l), time.Now())
+	if !trial.Outlier() {
+		m.restDoubtsLocked(1 + len(r.controls))
+	} else if !was {
+		m.nextDoubt = time.Time{}
+	}
 	if trial.Outlier() != was {
 		m.announceVerdictLocked(l)
 	}

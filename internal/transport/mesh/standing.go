@@ -80,7 +80,7 @@ func (m *Mesh) reviewStandingsLocked() {
 	for _, c := range m.mates {
 		m.tellStandingLocked(c)
 		if c.theirs().ailing && time.Since(c.ailingAt) < invitationLife {
-			m.doubtLocked(c.link)
+			m.beginTrialLocked(c.link, 0)
 		}
 	}
 }
