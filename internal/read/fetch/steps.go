@@ -227,7 +227,9 @@ func (b *batch) want(w *machine.Want, hashes object.ChunkHashes) {
 		first := *w
 		first.Chunk = machine.ChunkHashes
 		first.Near = w.Chunk
-		first.Priority = machine.Start
+		if !w.Optional || w.Priority != machine.Background { // a guess's wait their turn, and leave with its chunks
+			first.Priority = machine.Start
+		}
 		if relay, ok := w.Waiter.(machine.Relay); ok {
 			first.Waiter = machine.Relay{To: relay.To, Priority: machine.Start} // so that it is sent them only once
 		}

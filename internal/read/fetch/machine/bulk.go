@@ -29,6 +29,10 @@ const (
 	usualTurn = 20 * time.Millisecond
 	// sharingMemory is how long a site-mate's Booking shows that it has bulk to fetch.
 	sharingMemory = 100 * time.Millisecond
+	// alongQueue is the longest that a job may find ahead of it, if that saves a request. Most of it is its own read's start.
+	alongQueue = 2 * ownQueue
+	// guessBurst is how much of the link's time guesses may take at once.
+	guessBurst = ownQueue * 3 / 4
 	// maxPassedOver bounds the versions that one event looks beyond, for a job whose source has room.
 	maxPassedOver = 8
 )
@@ -50,6 +54,8 @@ type siteBudget struct {
 	sharedUntil, nextReminder time.Duration
 	// paidAt is when the box's share of the link will have paid for its prefetches, by priority.
 	paidAt [Background + 1]time.Duration
+	// guessedAt is when the box last asked for a guess.
+	guessedAt time.Duration
 	// blocked has the held job that last found no room, by priority.
 	blocked [Background + 1]choice
 }
@@ -88,6 +94,7 @@ func (s *Step) book(j *job, from Source) {
 	s.site.enter(Booking{RTT: from.RTT, Wire: s.uplink.wire(j.bytes())}, s.now)
 	wire := seconds(float64(j.bytes()) / s.uplink.speed)
 	if j.isGuess() {
+		s.site.guessedAt = s.now
 		s.charge(j.priority, seconds(wire.Seconds()*float64(s.view.BoxesInSite())/s.uplink.guessGain()), s.now)
 		return
 	}
@@ -96,6 +103,8 @@ func (s *Step) book(j *job, from Source) {
 	}
 	if j.priority != Start {
 		s.takeTurn(from, wire, j.priority == Soon)
+	} else if j.chunk != ChunkHashes {
+		j.startedAt = s.now
 	}
 }
 
@@ -145,7 +154,7 @@ func (s *Step) siteWait(j *job, from Source, queue time.Duration) time.Duration 
 	}
 	ahead := s.site.booked.queue(s.now+from.RTT, s.uplink.wire(j.bytes()))
 	wait := ahead - queue
-	if j.priority.isPrefetch() {
+	if j.priority.isPrefetch() && queue < alongQueue { // a guess that goes along is paid for afterwards
 		wait = max(ahead, s.site.paidAt[j.priority]-s.now) - queue/3
 	}
 	return min(wait, j.turn-s.now)
@@ -192,6 +201,9 @@ const (
 func (s *Step) tryHeld(at int, queue time.Duration) verdict {
 	j := s.held[at]
 	j.dropLostRelays(s.now)
+	if s.goesAlong(j) {
+		queue = alongQueue
+	}
 	if s.isStillBlocked(j, queue) {
 		return uplinkIsFull
 	}
@@ -216,19 +228,35 @@ func (s *Step) tryHeld(at int, queue time.Duration) verdict {
 	return released
 }
 
+// goesAlong reports whether a job should leave with a request that has just been made, and so save another. The rest of a read
+// does if all of it is short, and a guess if that makes only a short burst of guesses. Neither does while a site-mate wants the link.
+func (s *Step) goesAlong(j *job) bool {
+	fits := func(bytes int, wire time.Duration) bool { return seconds(float64(bytes)/s.uplink.speed) <= wire }
+	switch {
+	case s.now < s.site.sharedUntil:
+		return false
+	case j.isGuess():
+		return s.site.guessedAt == s.now && fits(s.uplink.batched(s.now)+j.bytes(), guessBurst)
+	}
+	return j.priority == Rest && j.startedAt == s.now && fits(j.unaskedBytes(), ownQueue)
+}
+
+func (t *Transfer) unaskedBytes() (bytes int) {
+	for _, j := range t.jobs {
+		if j.place != nowhere {
+			bytes += j.bytes()
+		}
+	}
+	return bytes
+}
+
 // secondSource finds a box in another site that has room, and would send a reader's chunk before the best
 // had sent all that is held of the version. If there is none, it returns the best and false.
 func (s *Step) secondSource(j *job, best Source) (Source, bool) {
 	if j.priority.isPrefetch() {
 		return best, false
 	}
-	held := 0
-	for _, other := range j.jobs {
-		if other.place != nowhere {
-			held += other.bytes()
-		}
-	}
-	limit := s.uplink.expect(best, held, s.now)
+	limit := s.uplink.expect(best, j.unaskedBytes(), s.now)
 	second, ok := s.soonest(j, func(from Source) bool {
 		isSooner := from.usesUplink() && from.Setup+coldTrips*from.RTT+s.uplink.expect(from, j.bytes(), s.now) < limit
 		return isSooner && from.Role != NoReferral && s.hasPathRoom(j, from, ownQueue/2)

@@ -201,3 +201,43 @@ func TestAGuessThatASiteMateHasRefusedStillWaitsForItsShareOfTheLink(t *testing.
 	s.refuse("lead", 0, Absent).then()
 	s.after(time.Second).then("ask far for 0")
 }
+
+// requestsFor counts the moments at which a box asks for any of a version's first chunks, once it knows its link.
+func requestsFor(t *testing.T, speed float64, who string, priorities ...Priority) (requests int) {
+	p := newPipe(t, speed, none, near)
+	p.mates = 7
+	for range 30 {
+		p.fetch(Start, object.PieceChunks)
+	}
+	for chunk, priority := range priorities {
+		p.want(who, priority, chunk)
+	}
+	for left := len(priorities); left > 0; p.after(ms) {
+		asks := p.Flush(p.now).Asks
+		asks = slices.DeleteFunc(asks, func(a Ask) bool { return a.Chunk < len(priorities)-left })
+		left -= len(asks)
+		requests += min(1, len(asks))
+		for _, a := range asks {
+			p.free = max(p.free, p.now+near.RTT) + seconds(object.ChunkBytes/speed)
+			p.coming = append(p.coming, answer{Ask: a, at: p.free})
+		}
+		for ; len(p.coming) > 0 && p.coming[0].at <= p.now; p.coming = p.coming[1:] {
+			p.send("near", p.coming[0].Chunk, bytesOf(p.coming[0].Chunk))
+		}
+	}
+	return requests
+}
+
+func TestAShortReadOrGuessIsOneRequestUnlessTheLinkIsThin(t *testing.T) {
+	for who, priorities := range map[string][]Priority{
+		"ann":   {Start, Start, Start, Start, Rest, Rest, Rest},
+		guesser: {Background, Background, Background, Background},
+	} {
+		if requests := requestsFor(t, 600*mbit, who, priorities...); requests != 1 {
+			t.Errorf("on a wide link, %s took %d requests", who, requests)
+		}
+		if requests := requestsFor(t, 50*mbit, who, priorities...); requests < 3 {
+			t.Errorf("on a thin link, %s took only %d requests", who, requests)
+		}
+	}
+}

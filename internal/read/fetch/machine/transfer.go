@@ -22,6 +22,8 @@ type Transfer struct {
 	searching time.Duration
 	// progressed is when any of its bytes were last verified.
 	progressed time.Duration
+	// startedAt is when a read's start was last asked of another site.
+	startedAt time.Duration
 	// due is no later than the next time at which a job is late.
 	due time.Duration
 	// longLateJobs had waited leadWait when it was last due.
