@@ -14,8 +14,8 @@ type Cache interface {
 	Pieces(object.Version) []object.Piece
 	// Put returns store.ErrBudgetFull if something must be dropped first.
 	Put(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes) error
-	Remember(rec *object.Record, data []byte)
-	Recall(*object.Record) buffer.Bytes
+	Remember(rec object.Record, data []byte)
+	Recall(object.Record) buffer.Bytes
 	ForgetRecent()
 	Drop(object.Piece) (room int64)
 	Freed() int64

@@ -12,7 +12,7 @@ import (
 func (e *Engine) rememberLocked(rec *object.Record, data buffer.Bytes) {
 	// The table has forgotten a version that was erased while its bytes were on their way.
 	if rec.Chunks() == 1 && e.table.Knows(rec.PieceOf(0)) {
-		e.Cache.Remember(rec, data.Data)
+		e.Cache.Remember(*rec, data.Data)
 	}
 }
 
@@ -22,7 +22,7 @@ func (e *Engine) reconsiderLocked(rec *object.Record) {
 	if rec.Chunks() != 1 || e.table.Holds(piece) {
 		return
 	}
-	data := e.Cache.Recall(rec)
+	data := e.Cache.Recall(*rec)
 	defer data.Release()
 	if data.Data == nil || e.Cache.OnFloor(*rec) {
 		return

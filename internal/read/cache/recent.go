@@ -20,7 +20,7 @@ const (
 
 // Remember keeps the only chunk of a version, which the caller has verified, until newer ones push it out. It keeps
 // a copy, since data may be part of a far larger buffer.
-func (c *Cache) Remember(rec *object.Record, data []byte) {
+func (c *Cache) Remember(rec object.Record, data []byte) {
 	chunk := buffer.Get(len(data))
 	defer chunk.Release()
 	copy(chunk.Data, data)
@@ -28,11 +28,11 @@ func (c *Cache) Remember(rec *object.Record, data []byte) {
 }
 
 // Recall gives what Remember has kept of a version, with a reference, or else no bytes.
-func (c *Cache) Recall(rec *object.Record) buffer.Bytes {
+func (c *Cache) Recall(rec object.Record) buffer.Bytes {
 	if rec.Chunks() != 1 {
 		return buffer.Bytes{}
 	}
-	return c.recent.chunk(rec, 0)
+	return c.recent.chunk(&rec, 0)
 }
 
 // ForgetRecent lets go of all that Remember has kept.

@@ -11,7 +11,7 @@ func TestARememberedVersionIsServedOnlyUnderItsOwnRoot(t *testing.T) {
 	c, budget := open(t, t.TempDir(), 1<<20)
 	v := newVersion(1, 5000)
 	lent := bytes.Clone(v.chunks[0])
-	c.Remember(&v.Record, lent)
+	c.Remember(v.Record, lent)
 	clear(lent)
 	if !c.Has(v.Record, 0) || !canRead(c, v) || budget.Usage().Demand != 0 {
 		t.Error("it is missing or wrong, or takes room on the disk")
@@ -29,7 +29,7 @@ func TestRememberedVersionsKeepToTheirLimitAndLeaveWhenUnread(t *testing.T) {
 	v := newVersion(1, object.ChunkBytes)
 	for range 2 * maxRecentBytes / object.ChunkBytes {
 		v.Version++
-		c.Remember(&v.Record, v.chunks[0])
+		c.Remember(v.Record, v.chunks[0])
 	}
 	if held := c.MemoryBytes(); held > maxRecentBytes || !canRead(c, v) {
 		t.Errorf("memory has %d bytes, or lacks the latest", held)
@@ -45,7 +45,7 @@ func TestRememberedVersionsKeepToTheirLimitAndLeaveWhenUnread(t *testing.T) {
 func TestARememberedVersionHidesNoRotInItsFloorCopy(t *testing.T) {
 	v := newVersion(1, 5000)
 	c, path := withFloorCopy(t, &v)
-	c.Remember(&v.Record, v.chunks[0])
+	c.Remember(v.Record, v.chunks[0])
 	flip(t, path, 4321, 1)
 	readWhole(t, c, v, 1)
 	if !c.floor.Corrupt(v.Record) {
