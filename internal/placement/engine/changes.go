@@ -59,7 +59,7 @@ func (e *Engine) apply(c change) {
 			consider(f.Piece)
 		}
 	}
-	if !c.erased && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 {
+	if !c.erased && !inherited && !isOrdered && c.rec.Size > 0 && e.table.Reads() > 0 && e.Scent.IsLead(c.rec.Name, 0) {
 		if f := e.facts(c.rec, 0); f.Lead && e.table.EnterNewName(f, now) {
 			consider(f.Piece)
 		}

@@ -15,6 +15,8 @@ const (
 	// For every readsPerReminder reads, neighbours are told again of one copy. Copies last for days, and
 	// news is lost when a box restarts, so without this their directories would only ever get worse.
 	readsPerReminder = 8
+	// A disk has room to spare while over one part in roomyOneIn of it is free.
+	roomyOneIn = 4
 )
 
 // Offer applies the clone rule to a chunk that has just passed through. It implements fetch.Placement.
@@ -107,8 +109,10 @@ func (e *Engine) makeWay(need int64) {
 func (e *Engine) review(reads int) (quiet bool) {
 	speed, _ := e.fetcher.Uplink()
 	rtt, _ := e.Net.RTT(e.self.Site)
+	isRoomy := e.Budget.Free() > e.Budget.Usage().Limit/roomyOneIn
 	var reminders []placement.Copy
 	e.mu.Lock()
+	e.table.IsRoomy = isRoomy
 	e.table.Links = placement.Links{Site: rtt, UplinkBytesPerSecond: speed}
 	for _, piece := range e.table.Review(e.now()) {
 		e.dissolveLocked(piece, "nobody has read it for the idle time")

@@ -113,18 +113,19 @@ func (t *Table) describeAt(e *entry, at tick, cells *[traits]int) (rate float64)
 	return rate
 }
 
-func (f *forecast) correct(cells *[traits]int, rate float64) float64 {
+// correction is what the rate of an entry with some traits is multiplied by.
+func (f *forecast) correction(cells *[traits]int) float64 {
 	var sum float32
 	for trait, cell := range cells {
 		sum += f.Weights[trait][cell].Log
 	}
-	return rate * math.Exp(float64(sum))
+	return math.Exp(float64(sum))
 }
 
 // learn takes an entry that is about to be read, or one that was drawn at random.
 func (f *forecast) learn(t *Table, e *entry, read bool) {
 	cells, rate := t.describe(e)
-	odds := f.correct(&cells, rate) * float64(len(t.entries)) / controlsPerRead
+	odds := rate * f.correction(&cells) * float64(len(t.entries)) / controlsPerRead
 	p := float32(odds / (1 + odds))
 	for trait, cell := range cells {
 		w := &f.Weights[trait][cell]
@@ -154,10 +155,17 @@ func (t *Table) outlook(e *entry) (o outlook) {
 		return o
 	}
 	cells, _ := t.describe(e)
-	// The stretches grow as the traits' buckets do.
+	var corrected [traits]int
+	correction := 0.0
+	// The stretches grow as the traits' buckets do. An entry that has long been quiet stays in its buckets for most of them.
 	for from, to := 0.0, firstStretch; from < max(horizon, soon); from, to = to, 4*to {
 		to = min(to, max(horizon, soon))
-		rate := t.forecast.correct(&cells, t.describeAt(e, t.clock+tick((from+to)/2), &cells))
+		rate := t.describeAt(e, t.clock+tick((from+to)/2), &cells)
+		if from == 0 || cells != corrected {
+			corrected = cells
+			correction = t.forecast.correction(&cells)
+		}
+		rate *= correction
 		o.soon += rate * math.Dim(min(to, soon), from)
 		o.reads += rate * math.Dim(min(to, horizon), from)
 		o.rate = max(o.rate, o.reads/min(to, horizon))

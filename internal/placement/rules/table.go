@@ -16,6 +16,8 @@ const (
 	// Review looks at reviewedPerRead entries for each read, but at no more than maxReviewed at once for their sake.
 	reviewedPerRead = 32
 	maxReviewed     = 4096
+	// A copy's worth only decides which copy makes way. So on a disk with room to spare, Review reckons it once in roomyRounds.
+	roomyRounds = 16
 	// Counts go back memoryPerEntry reads for each piece that is known, and at least leastMemory. That is most of a day.
 	memoryPerEntry = 8
 	leastMemory    = 8192
@@ -112,6 +114,8 @@ func (e *entry) piece() object.Piece { return object.Piece{Version: e.version, I
 // A Table is one box's knowledge of demand, and its decisions. It is not safe for concurrent use.
 type Table struct {
 	Links Links
+	// IsRoomy says that Review will go round many times before reads can have filled the disk.
+	IsRoomy bool
 	// Yields counts the bytes that came ahead of any read.
 	Yields Yields
 
@@ -128,8 +132,9 @@ type Table struct {
 	entries []entry
 	places  map[uint64]int32
 	copies  []int32 // a heap of the entries that are held, poorest first
-	// Where Review has got to, and when it last ran.
+	// Where Review has got to, how often it has gone round, and when it last ran.
 	cursor     int
+	rounds     int
 	reviewed   tick
 	reviewedAt time.Duration
 
@@ -410,6 +415,7 @@ func (t *Table) Review(now time.Duration) (idle []object.Piece) {
 	t.reviewedAt = now
 	for range min(n, len(t.entries)) {
 		t.cursor = (t.cursor + 1) % len(t.entries)
+		t.rounds += oneIf(t.cursor == 0)
 		e := &t.entries[t.cursor]
 		// It looks two reviews ahead, so that a copy is gone by the idle time and not soon after.
 		if now-e.active >= t.scales.Idle-2*t.scales.Review() && !t.isExpected(e) {
@@ -417,7 +423,7 @@ func (t *Table) Review(now time.Duration) (idle []object.Piece) {
 			continue
 		}
 		t.age(e)
-		if e.held != 0 {
+		if e.held != 0 && (!t.IsRoomy || (t.rounds+t.cursor)%roomyRounds == 0) {
 			t.reappraise(e)
 		}
 		t.consider(e)

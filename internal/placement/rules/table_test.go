@@ -254,3 +254,18 @@ func TestALargerDiskLeadsMoreAndLosingABoxMovesOnlyItsShare(t *testing.T) {
 		t.Errorf("three quarters of the disk leads %d keys of 4,000", large)
 	}
 }
+
+func TestARoomyDiskStillKnowsWhichCopiesAreFavourites(t *testing.T) {
+	l := newLead(1000)
+	l.IsRoomy = true
+	random := rand.New(rand.NewPCG(1, 2))
+	l.browse(random, 1, 500)
+	l.browse(random, 1001, 20_000)
+	for range 90 { // a large publish takes the room
+		poorest, _ := l.Poorest()
+		if poorest.Version > 1000 {
+			t.Fatalf("version %d, a favourite, makes way before those that are no longer read", poorest.Version)
+		}
+		l.Hold(poorest, 0)
+	}
+}
