@@ -28,3 +28,6 @@ func (b *Box) Hit(rec *object.Record, span object.Span) (buffer.Bytes, bool) {
 
 // Has implements web.Hits.
 func (b *Box) Has(*object.Record, object.Span) bool { return true }
+
+// Keeps implements web.Hits.
+func (b *Box) Keeps(*object.Record) bool { return true }

@@ -42,6 +42,8 @@ type ReadyLedger interface {
 type Hits interface {
 	// Has reports whether it has all of a span.
 	Has(*object.Record, object.Span) bool
+	// Keeps reports whether it has a version of one chunk in a copy, and not in memory alone.
+	Keeps(*object.Record) bool
 	// Hit gives a span that lies in one chunk, and counts that as a client's read.
 	Hit(*object.Record, object.Span) (buffer.Bytes, bool)
 }

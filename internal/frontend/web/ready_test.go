@@ -165,3 +165,25 @@ func TestAnAnswerStaysReadyWhileOtherNamesArePublished(t *testing.T) {
 		t.Errorf("%d answers were worked out, and %d were ready", box.opened, box.hits)
 	}
 }
+
+// inMemoryAlone has a copy of nothing.
+type inMemoryAlone struct{ *changingBox }
+
+func (inMemoryAlone) Keeps(*object.Record) bool { return false }
+
+func TestAVersionWithAPredecessorIsNotReadyUntilItHasACopy(t *testing.T) {
+	r := newRig(t, apitest.New())
+	box := &changingBox{Box: r.box}
+	ready := web.NewReadyAnswers(box, inMemoryAlone{box})
+	frontend := web.New(web.Config{Reader: box, Catalog: box, Network: session.NetworkOf("test"), Ready: ready})
+	for _, body := range []string{"first", "second"} {
+		r.publish("/app/a", body)
+		box.hits = 0
+		for range 10 {
+			frontend.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/app/a", nil))
+		}
+		if wasReady := box.hits > 0; wasReady != (body == "first") {
+			t.Errorf("%d answers of the %s version were ready", box.hits, body)
+		}
+	}
+}

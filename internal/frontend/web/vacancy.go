@@ -39,6 +39,10 @@ func (r *ReadyAnswers) draft(a *ask, l *lookup) *readyAnswer {
 	if !ok || stored.IsLarge() || rec.Version > l.vacancy.position {
 		return nil
 	}
+	// A later read may give the version a copy. If it has a predecessor, that read must wait for the sync, as no ready one does.
+	if rec.Previous != 0 && !r.hits.Keeps(&stored) {
+		return nil
+	}
 	draft := &readyAnswer{
 		// The request's strings may be parts of its whole header.
 		address:       address{host: strings.Clone(a.host), path: strings.Clone(a.path), encoding: l.vacancy.encoding},

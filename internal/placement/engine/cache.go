@@ -8,6 +8,7 @@ import (
 // A Cache stores the demand copies that the engine chooses. read/cache is the real one, and describes each method.
 type Cache interface {
 	Has(rec object.Record, chunk int) bool
+	InCopy(rec object.Record, chunk int) bool
 	OnFloor(object.Record) bool
 	ChunkHashes(object.Record) (object.ChunkHashes, bool)
 	Held(object.Piece) object.ChunkSet

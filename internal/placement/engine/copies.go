@@ -21,7 +21,7 @@ const (
 
 // Offer applies the clone rule to a chunk that has just passed through. It implements fetch.Placement.
 func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, uplink bool) {
-	if e.Cache.Has(rec, chunk) {
+	if e.Cache.InCopy(rec, chunk) {
 		return
 	}
 	piece := rec.PieceOf(chunk)

@@ -8,7 +8,7 @@ import (
 
 // KeepOrdered stores a chunk that a standing order has brought, if it is worth its room like any other demand copy.
 func (e *Engine) KeepOrdered(rec object.Record, chunk int, data []byte, hashes object.ChunkHashes) {
-	if e.Cache.Has(rec, chunk) {
+	if e.Cache.InCopy(rec, chunk) {
 		return
 	}
 	piece := rec.PieceOf(chunk)

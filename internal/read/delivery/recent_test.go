@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/api"
+	"harborline.example/tidewater/internal/custody/store"
+	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -68,17 +71,17 @@ func TestAnErasedObjectLeavesMemory(t *testing.T) {
 	}
 }
 
-func TestAVersionWithAPredecessorIsAHitOnlyFromACopy(t *testing.T) {
+func TestTheReadThatGivesANewVersionInMemoryACopyEndsOnlyOnceThatIsOnTheDisk(t *testing.T) {
 	scenario(t, line(3, 2), func(r *rig) {
 		r.publish("b/board", kb, "a0")
 		newer := r.publish("b/board", kb, "a0")
-		_, other := r.roles("c", newer.Name)
-		for range 20 {
-			isHeld := r.boxes[other].Fetcher.Cache.Held(newer.PieceOf(0)) != 0
-			if r.get(other, newer.Name).Source == api.FromBox && !isHeld {
-				t.Fatal("memory stood in for the copy that keeps the box from going back")
-			}
-			synctest.Wait()
+		other := r.readOnceFromASiteMate(newer)
+		b := r.boxes[other]
+		for reads := 0; reads < 20 && !b.Fetcher.Keeps(&newer); reads++ {
+			r.get(other, newer.Name)
+		}
+		if !cache.Open(storetest.Dir(t, b.dir), store.NewBudget(100*mb), b.floor).Has(newer, 0) {
+			t.Error("a restart would lose it")
 		}
 	})
 }
