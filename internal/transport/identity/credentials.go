@@ -17,7 +17,6 @@ import (
 
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
-	"harborline.example/tidewater/internal/transport/identity/fixedkey"
 )
 
 // SecretBytes is the length of the network's secret.
@@ -39,7 +38,6 @@ type Credentials struct {
 	dir         string
 	self        roster.Member
 	authority   *x509.Certificate
-	verifier    *fixedkey.Verifier // of the authority's signatures
 	key         ed25519.PrivateKey
 	certificate atomic.Pointer[tls.Certificate] // replaced by Renew
 
@@ -151,11 +149,6 @@ func (c *Credentials) load(leaf *x509.Certificate) (err error) {
 	if c.self.Key != Fingerprint(c.PublicKey()) {
 		return fmt.Errorf("%s is not for %s", certificateFile, keyFile)
 	}
-	authorityKey, _ := c.authority.PublicKey.(ed25519.PublicKey)
-	c.verifier, err = fixedkey.New(authorityKey, signingContext)
-	if err != nil {
-		return fmt.Errorf("%s is damaged: %w", authorityFile, err)
-	}
 	c.use(leaf)
 	if !c.self.Trusted {
 		return nil
@@ -206,7 +199,8 @@ func (c *Credentials) Sign(message []byte) ([]byte, error) {
 
 // Verify reports whether one of this network's trusted boxes signed message.
 func (c *Credentials) Verify(message, signature []byte) bool {
-	return c.verifier.Verify(message, signature)
+	key, ok := c.authority.PublicKey.(ed25519.PublicKey)
+	return ok && ed25519.VerifyWithOptions(key, message, signature, &ed25519.Options{Context: signingContext}) == nil
 }
 
 // SignAsBox signs a message with this box's own key. The result carries the public key, which the roster knows only by its fingerprint.
