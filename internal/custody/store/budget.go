@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	"harborline.example/tidewater/internal/sys/barge"
 )
 
 // reclaimTries bounds how often one reservation asks for room. Each try may lose
@@ -24,6 +25,8 @@ type Budget struct {
 	allowed, blockBytes int64
 	// freed counts all the bytes that floor and kept copies have given back.
 	freed atomic.Int64
+	// reclaiming is held while demand copies make way. It is taken before mu.
+	reclaiming barge.Mutex
 
 	mu    sync.Mutex
 	usage Usage
@@ -90,9 +93,24 @@ func (b *Budget) MakeWay(n int64) {
 
 // makeWayLocked lets go of the lock meanwhile.
 func (b *Budget) makeWayLocked(n int64) {
+	if b.needLocked(n) > 0 && time.Since(b.shortSince) >= ShortageGrace {
+		b.pressLocked(n)
+	}
+}
+
+// needLocked is how many bytes of demand copies must go for n to be free.
+func (b *Budget) needLocked(n int64) int64 { return min(n-b.freeLocked(), b.usage.Demand) }
+
+// pressLocked calls the hook once, for n bytes to be free, and lets go of the lock meanwhile. Callers
+// take turns, or two who saw one shortage would each have copies deleted for all of it.
+func (b *Budget) pressLocked(n int64) {
+	b.mu.Unlock()
+	b.reclaiming.Lock()
+	defer b.reclaiming.Unlock()
+	b.mu.Lock()
 	reclaim := b.reclaim
-	need := min(n-b.freeLocked(), b.usage.Demand)
-	if need > 0 && time.Since(b.shortSince) >= ShortageGrace {
+	need := b.needLocked(n)
+	if need > 0 {
 		b.mu.Unlock()
 		reclaim(need)
 		b.mu.Lock()
@@ -101,7 +119,7 @@ func (b *Budget) makeWayLocked(n int64) {
 
 // OnPressure sets the hook that makes way for a floor copy, or for the ledger. Before it returns it
 // should delete demand copies of at least needBytes, and call ReleaseDemand for them. It is called
-// with no lock held, perhaps from several goroutines at once.
+// from one goroutine at a time, and may use the Budget for anything but to make way again.
 func (b *Budget) OnPressure(reclaim func(needBytes int64)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -136,11 +154,7 @@ func (b *Budget) ReserveFloor(n int64) error {
 // lets go of the lock meanwhile.
 func (b *Budget) reclaimLocked() bool {
 	for try := 0; try < reclaimTries && b.freeLocked() < 0; try++ {
-		reclaim := b.reclaim
-		need := -b.freeLocked()
-		b.mu.Unlock()
-		reclaim(need)
-		b.mu.Lock()
+		b.pressLocked(0)
 	}
 	return b.freeLocked() >= 0
 }

@@ -27,6 +27,23 @@ func TestACopyIsChargedForItsWholeBlocks(t *testing.T) {
 	}
 }
 
+func TestTwoWhoSeeOneShortageHaveCopiesDeletedForItOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := store.NewBudget(100)
+		budget.AddDemand(100)
+		budget.OnPressure(func(need int64) {
+			time.Sleep(time.Second)
+			budget.ReleaseDemand(need)
+		})
+		time.AfterFunc(time.Millisecond, func() { budget.MakeWay(1) })
+		err := budget.ReserveFloor(40)
+		time.Sleep(time.Minute)
+		if left := budget.Usage().Demand; err != nil || left != 59 {
+			t.Errorf("%d bytes of demand copies are left, and the reservation gave %v", left, err)
+		}
+	})
+}
+
 func TestTheBudgetShrinksToTheFileSystemAndGrowsBack(t *testing.T) {
 	synctest.Test(t, shrinkAndGrowBack)
 }
