@@ -4,8 +4,13 @@ import "slices"
 
 // Score is how strongly name is drawn to key under rendezvous hashing. It is the
 // same on every box, so boxes agree on who does what without talking.
-func Score[Name ~string](name Name, key uint64) uint64 {
-	// FNV-1a over the name, then SplitMix64's finaliser so that neighbouring keys scatter.
+func Score[Name ~string](name Name, key uint64) uint64 { return HashOf(name).Score(key) }
+
+// A NameHash is the part of a Score that is the same for every key.
+type NameHash uint64
+
+// HashOf is FNV-1a.
+func HashOf[Name ~string](name Name) NameHash {
 	const (
 		fnvOffset = 14695981039346656037
 		fnvPrime  = 1099511628211
@@ -14,7 +19,12 @@ func Score[Name ~string](name Name, key uint64) uint64 {
 	for i := range len(name) {
 		h = (h ^ uint64(name[i])) * fnvPrime
 	}
-	h += key * 0x9e3779b97f4a7c15
+	return NameHash(h)
+}
+
+// Score adds SplitMix64's finaliser, so that neighbouring keys scatter.
+func (name NameHash) Score(key uint64) uint64 {
+	h := uint64(name) + key*0x9e3779b97f4a7c15
 	h = (h ^ h>>30) * 0xbf58476d1ce4e5b9
 	h = (h ^ h>>27) * 0x94d049bb133111eb
 	return h ^ h>>31

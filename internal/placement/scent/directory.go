@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -97,7 +98,7 @@ func (s *Scent) Nearby(rec object.Record, chunk int) (boxes []roster.Box) {
 		if !h.held().Has(chunk) {
 			continue
 		}
-		if lead, ok := s.lead(members.In(d.sites[h.site()]), rec.Name.LeadKey(piece.Index)); ok {
+		if lead, ok := s.lead(placement.Contenders{Members: members.In(d.sites[h.site()])}, rec.Name.LeadKey(piece.Index)); ok {
 			boxes = append(boxes, lead.Box)
 		}
 	}

@@ -197,7 +197,7 @@ func (s *Scent) distribute(from roster.Site, m message) {
 
 // toLeadLocked has a site's news of a piece passed on to the box that leads it here.
 func (s *Scent) toLeadLocked(members *roster.Roster, from roster.Site, it item) {
-	if lead, ok := s.lead(members.In(s.self.Site), it.lead); ok {
+	if lead, ok := s.lead(s.mates(members), it.lead); ok {
 		s.passOnLocked(lead.Box).add(from, it)
 	}
 }

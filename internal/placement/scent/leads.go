@@ -21,10 +21,26 @@ func (s *Scent) absent(box roster.Box) bool {
 	return link.Suspect || link.Aside
 }
 
+// An ownSite is this box and its site-mates, as one roster has them.
+type ownSite struct {
+	of *roster.Roster
+	placement.Contenders
+}
+
+// mates includes this box.
+func (s *Scent) mates(members *roster.Roster) placement.Contenders {
+	own := s.ownSite.Load()
+	if own == nil || own.of != members {
+		own = &ownSite{of: members, Contenders: placement.NewContenders(members.In(s.self.Site))}
+		s.ownSite.Store(own)
+	}
+	return own.Contenders
+}
+
 // lead is the first box of a site for a key that is neither suspect nor slow, or else the first that is only slow.
 // If all are suspect it is the first of all: news is told only once, and a box that is merely paused will still read it.
-func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, bool) {
-	first, ok := placement.Lead(site, key, nil)
+func (s *Scent) lead(site placement.Contenders, key object.LeadKey) (roster.Member, bool) {
+	first, ok := site.Lead(key, nil)
 	passedOver := s.unfit
 	if first.Site != s.self.Site {
 		passedOver = s.absent
@@ -32,10 +48,10 @@ func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, b
 	if !ok || !passedOver(first.Box) {
 		return first, ok
 	}
-	if next, ok := placement.Lead(site, key, passedOver); ok {
+	if next, ok := site.Lead(key, passedOver); ok {
 		return next, true
 	}
-	if next, ok := placement.Lead(site, key, s.suspect); ok {
+	if next, ok := site.Lead(key, s.suspect); ok {
 		return next, true
 	}
 	return first, true
@@ -44,12 +60,12 @@ func (s *Scent) lead(site []roster.Member, key object.LeadKey) (roster.Member, b
 // gateway is the box that gossips for a site. Trusted boxes come last, since voters, stewards and
 // publishers are among them.
 func (s *Scent) gateway(site []roster.Member) (roster.Member, bool) {
-	first, ok := s.lead(site, 0)
+	first, ok := s.lead(placement.Contenders{Members: site}, 0)
 	if !first.Trusted {
 		return first, ok
 	}
 	ordinary := slices.DeleteFunc(slices.Clone(site), func(m roster.Member) bool { return m.Trusted })
-	if next, ok := s.lead(ordinary, 0); ok && !s.absent(next.Box) {
+	if next, ok := s.lead(placement.Contenders{Members: ordinary}, 0); ok && !s.absent(next.Box) {
 		return next, true
 	}
 	return first, ok
@@ -57,14 +73,14 @@ func (s *Scent) gateway(site []roster.Member) (roster.Member, bool) {
 
 // IsLead reports whether this box is the first of a piece's Leads.
 func (s *Scent) IsLead(name object.Name, piece int) bool {
-	first, ok := s.lead(s.roster().In(s.self.Site), name.LeadKey(piece))
+	first, ok := s.lead(s.mates(s.roster()), name.LeadKey(piece))
 	return !ok || first.Box == s.self.Box
 }
 
 // Leads lists, in order, the boxes that fetch and keep a piece for this site.
 // It passes over those that are suspect or slow, and ends with this box, which can always lead for itself.
 func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
-	site := s.roster().In(s.self.Site)
+	site := s.mates(s.roster())
 	key := name.LeadKey(piece)
 	leads := make([]roster.Member, 0, leadsTried+1)
 	next, ok := s.lead(site, key)
@@ -73,7 +89,11 @@ func (s *Scent) Leads(name object.Name, piece int) []roster.Member {
 		if len(leads) == leadsTried {
 			break
 		}
-		next, ok = placement.Lead(site, key, func(box roster.Box) bool { return box == leads[0].Box || s.unfit(box) })
+		// A search asks about several boxes on its way, so links are looked up only if its winner is unfit.
+		next, ok = site.Lead(key, func(box roster.Box) bool { return box == leads[0].Box })
+		if ok && s.unfit(next.Box) {
+			next, ok = site.Lead(key, func(box roster.Box) bool { return box == leads[0].Box || s.unfit(box) })
+		}
 	}
 	return append(leads, s.self)
 }

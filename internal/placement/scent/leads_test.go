@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/roster"
+	"harborline.example/tidewater/internal/transport/peer"
 	"harborline.example/tidewater/internal/transport/peer/peertest"
 )
 
@@ -62,5 +64,39 @@ func TestATrustedBoxGossipsForItsSiteOnlyIfNoOtherCan(t *testing.T) {
 		if gateway, _ := s.gateway(site); !gateway.Trusted {
 			t.Errorf("%s gossips, though it stands aside", gateway.Box)
 		}
+	}
+}
+
+func TestLeadsFollowTheRoster(t *testing.T) {
+	world := peertest.New(1)
+	defer world.Close()
+	s := New(world.Add(roster.Member{Box: "box0", Site: "venue", DiskBytes: 1}), world.Roster)
+	for i := 1; i < 20; i++ {
+		world.Add(roster.Member{Box: roster.Box(fmt.Sprint("box", i)), Site: "venue", DiskBytes: int64(1 + i/10)})
+		site := world.Roster().In("venue")
+		for piece := range 200 {
+			name := object.Name(fmt.Sprint("b/", piece))
+			first, _ := placement.Lead(site, name.LeadKey(piece), nil)
+			second, _ := placement.Lead(site, name.LeadKey(piece), func(box roster.Box) bool { return box == first.Box })
+			leads := s.Leads(name, piece)
+			if leads[0].Box != first.Box || first.Box != "box0" && leads[1].Box != second.Box {
+				t.Fatalf("among %d boxes, %s is led by %v, and not by %s and %s", i+1, name, leads, first.Box, second.Box)
+			}
+		}
+	}
+}
+
+func BenchmarkLeadsInAStadium(b *testing.B) {
+	world := peertest.New(1)
+	defer world.Close()
+	var net peer.Network
+	for i := range 136 {
+		net = world.Add(roster.Member{Box: roster.Box(fmt.Sprint("stadium1-", i)), Site: "stadium1"})
+	}
+	members := world.Roster()
+	s := New(net, func() *roster.Roster { return members })
+	for piece := 0; b.Loop(); piece++ {
+		s.Leads("b/name", piece)
+		s.IsLead("b/name", piece)
 	}
 }

@@ -10,6 +10,7 @@ package scent
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"harborline.example/tidewater/internal/object"
@@ -56,6 +57,7 @@ type Scent struct {
 	listener  Listener
 	wake      chan struct{}
 	directory directory
+	ownSite   atomic.Pointer[ownSite]
 
 	mu barge.Mutex
 	// outgoing is this box's news, and at a gateway its site-mates' too. account is this box's, if it has not been sent.
