@@ -133,6 +133,7 @@ func TestNoCommandSucceedsQuietlyWithoutTheLeadersWord(t *testing.T) {
 			t.Errorf("nothing says what exit 0 means for %s", name)
 		}
 		for _, u := range uses[name] {
+			t.Setenv("XDG_CACHE_HOME", t.TempDir()) // or an order would fail for the writes that earlier ones left in doubt
 			// Some orders are tried again for a while, which the limit ends. A success comes at once.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			warnings, err := execute(ctx, slices.Concat(words, u.args, []string{"--url", box.URL, "--admin-url", box.URL, "--token", "token"})...)
