@@ -43,7 +43,7 @@ The relayed roofline is three times the direct one. In a box a hop costs about h
 - **Taking chunks on the reader** saves 1 to 9% of a hop, or about 1% of a box. That is the price of the ledger's messages waiting behind no reader's. A box's parent may be any peer, so no connection is known to carry none. Not kept.
 - **[Our own TLS records](cost-of-a-message-records.patch).** `crypto/tls` makes the handshake and gives up its keys. Records are then sealed and opened in pooled buffers, with one copy fewer on each side, and the same bytes on the wire.
   In twins a box took 0.98, 0.95 and 0.97 of its CPU, and by the profile 0.98. A connection that has carried a chunk takes 15 KB, and not 60, which is 8 MB of a box.
-  It passed the mesh's tests, and talked with 0.4.0. **Not kept:** it is 400 lines of hand-kept security code, which a library has, for a fiftieth.
+  It passed the mesh's tests, and talked with boxes that use `crypto/tls`. **Not kept:** it is 400 lines of hand-kept security code, which a library has, for a fiftieth.
 - **The read that finds nothing** is at most 0.3% of a box, since it runs warm. To skip it safely, all of TLS would have to run inside the runtime's callback. Not built.
 - **One write for a whole answer** would save five calls of the kernel's 103 µs, which go by the byte. An urgent message would wait behind all of it. Not built.
 - **Fewer allocations** could save 2 to 4 µs of the 63. After the kernel, no function has over 1 µs. Not built.
@@ -74,7 +74,7 @@ In a site of 60 at 40 reads a second each, they fell from 1.25% of a box to 0.8%
 
 - **A read from a site-mate** has about 130 µs of transport at its two ends, and two wake-ups. All the options above together would take 20 off. The rest must come from fewer hops, and from the code above the mesh.
 - **A far read** of 370 KB costs 1,240 µs over three hops, of which two thirds is the roofline, and most of that AES-GCM. Go's runs at about 4 GB a second, and doesn't use this processor's wide instructions.
-  Only fewer hops would halve it. A connection of the reader's own costs a handshake, which is more than one such read.
+  Only fewer hops would halve it. A connection of the reader's own would cost a handshake, and two more round trips.
 - **Relayed probes are outside the budget.** Among 400 simulated boxes with a fifth starved, they were nine tenths of the 1.1 relayed calls' messages that a box sent each second, beside 2.6 asks.
   A late box has one at a time from each asker. They are how a far box becomes a suspect, and how a cut is found, so they were left.
   In that run a starved box also sent 15 standings a second, and 35 just afterwards: it tells every peer of each change.
