@@ -70,6 +70,8 @@ type Gate struct {
 	shedsUntil atomic.Int64
 	shed       atomic.Int64
 	retries    retryShare
+	// spareTurns, if above zero, are requests' turns of this round that have been counted as used already.
+	spareTurns atomic.Int64
 
 	mu barge.Mutex
 	// places has the number of reads that await each start, and misses is their sum.

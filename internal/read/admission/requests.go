@@ -7,8 +7,11 @@ import "time"
 
 // TakeUp comes before any work on a client's request. It returns how long the request waited for its turn.
 func (g *Gate) TakeUp() (waited time.Duration) {
+	if g.takeSpareTurn() {
+		return 0
+	}
 	g.mu.Lock()
-	if g.takeTurnLocked(request, Read{}) {
+	if g.takeRequestsTurnLocked() {
 		g.mu.Unlock()
 		return 0
 	}
@@ -20,13 +23,32 @@ func (g *Gate) TakeUp() (waited time.Duration) {
 
 // TakeUpOrQueue is TakeUp, but never waits. If it reports false, later is called when the request's turn comes, and must not block.
 func (g *Gate) TakeUpOrQueue(later func(waited time.Duration)) (isNow bool) {
+	if g.takeSpareTurn() {
+		return true
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.takeTurnLocked(request, Read{}) {
+	if g.takeRequestsTurnLocked() {
 		return true
 	}
 	g.joinLocked(request, &waiter{later: later})
 	return false
+}
+
+func (g *Gate) takeSpareTurn() bool { return g.spareTurns.Add(-1) >= 0 }
+
+// takeRequestsTurnLocked also sets the next turns aside, up to the first that might begin a round. So most requests need no lock.
+func (g *Gate) takeRequestsTurnLocked() bool {
+	if !g.takeTurnLocked(request, Read{}) {
+		return false
+	}
+	l := &g.lines[request]
+	spare := sampleTurns - 1 - l.used%sampleTurns
+	if 2*(l.used+spare) < g.pace.turns(request) && g.spareTurns.Load() <= 0 {
+		l.used += spare
+		g.spareTurns.Store(int64(spare))
+	}
+	return true
 }
 
 // TakeUpNewcomers is TakeUp for a port that has a line of new connections, between two batches. They

@@ -89,6 +89,7 @@ func (g *Gate) nextRound(lastBegan time.Time) (gave, waiting int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.pace.noteRound(now.Sub(lastBegan), now)
+	g.spareTurns.Store(0)
 	for k := range kinds {
 		l := &g.lines[k]
 		l.used = 0
