@@ -186,11 +186,10 @@ func (j *Jar) stamp(ends []note) string {
 
 // nextWitness is the oldest note that stays. After a confirmation, which covers them all, the newest will do.
 func (j *Jar) nextWitness(ends []note) string {
-	notes := slices.All(j.notes)
-	if j.confirmed != 0 {
-		notes = slices.Backward(j.notes)
-	}
-	for _, n := range notes {
+	for i, n := range j.notes {
+		if j.confirmed != 0 {
+			n = j.notes[len(j.notes)-1-i]
+		}
 		if !slices.Contains(ends, n) && !j.isSetAgain(n) {
 			return n.id()
 		}

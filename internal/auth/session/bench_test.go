@@ -44,3 +44,15 @@ func (steady) HistoryID(object.Version) (object.Version, uint64) { return 1, 0x1
 func BenchmarkAReadOfWhatTheClientHasSeen(b *testing.B) { benchmarkRead(b, 0) }
 
 func BenchmarkAReadOfANewVersion(b *testing.B) { benchmarkRead(b, 1) }
+
+func BenchmarkAReadByAClientThatKeepsNoCookies(b *testing.B) {
+	n := network
+	n.History = steady{}
+	var jar Jar
+	b.ReportAllocs()
+	for b.Loop() {
+		jar.Refill(n, "")
+		jar.Shown.Note("b/menu", 2e6)
+		jar.SetCookies()
+	}
+}

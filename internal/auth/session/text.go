@@ -114,7 +114,7 @@ func (v *Versions) textWithin(bytes int) string {
 	}
 	slices.SortFunc(v.marks, latestFirst)
 	width := widthOf(v.Highest())
-	var marks []byte
+	marks := make([]byte, 0, maxBytes) // on the stack
 	for _, m := range v.marks[:min(len(v.marks), maxMarks)] {
 		width = max(width, widthOf(m.Through))
 		marks = m.appendTo(marks, width)
