@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// Within each span of its wait, a Queue that is left empty clears its alarm mostClears times. More would cost what the ringing does.
+const mostClears = 4
+
 // A Queue times many waits of the same length with one timer. It is for waits that are nearly
 // always called off, where a timer for each would still wake the process when it was due (see Alarm).
 type Queue struct {
@@ -13,11 +16,19 @@ type Queue struct {
 
 	mu      sync.Mutex
 	waiting list.List // of *Ticket, soonest first
+	alarm   Alarm
 	armed   bool
+	// clears counts the times that it has been left empty, by tickets that were due from clearsFrom on.
+	clears     int
+	clearsFrom time.Time
 }
 
 // NewQueue makes a Queue whose waits all last as long as wait.
-func NewQueue(wait time.Duration) *Queue { return &Queue{wait: wait} }
+func NewQueue(wait time.Duration) *Queue {
+	q := &Queue{wait: wait}
+	q.alarm.Ring = q.ringDue
+	return q
+}
 
 // A Ticket is one wait in a Queue.
 type Ticket struct {
@@ -35,16 +46,29 @@ func (q *Queue) AfterFunc(ring func()) *Ticket {
 	t.place = q.waiting.PushBack(t)
 	if !q.armed {
 		q.armed = true
-		time.AfterFunc(q.wait, q.ringDue)
+		q.alarm.Set(q.wait)
 	}
 	return t
 }
 
 // Stop calls the wait off, unless it is over.
 func (t *Ticket) Stop() {
-	t.queue.mu.Lock()
-	defer t.queue.mu.Unlock()
-	t.queue.waiting.Remove(t.place) // which does nothing the second time
+	q := t.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting.Remove(t.place) // which does nothing the second time
+	if !q.armed || q.waiting.Len() > 0 {
+		return
+	}
+	if t.due.Sub(q.clearsFrom) >= q.wait {
+		q.clearsFrom = t.due
+		q.clears = 0
+	}
+	q.clears++
+	if q.clears <= mostClears {
+		q.alarm.Clear()
+		q.armed = false
+	}
 }
 
 // RingAll ends the present waits now.
@@ -63,7 +87,7 @@ func (q *Queue) ringDue() {
 		t := q.waiting.Front().Value.(*Ticket)
 		left := time.Until(t.due)
 		if left > 0 {
-			time.AfterFunc(left, q.ringDue)
+			q.alarm.Set(left)
 			return
 		}
 		q.waiting.Remove(t.place)

@@ -60,3 +60,21 @@ func TestAQueueRingsEachWaitOnTimeUnlessItWasStopped(t *testing.T) {
 		r.mustBe(t, 11*time.Second, 12*time.Second, 40*time.Second)
 	})
 }
+
+func TestAQueueThatKeepsBeingLeftEmptyStillRingsTheNextWaitOnTime(t *testing.T) {
+	for stops := range 2 * mostClears {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRings()
+			q := NewQueue(10 * time.Second)
+			for range stops {
+				q.AfterFunc(r.ring).Stop()
+				time.Sleep(time.Second)
+			}
+			if wasCleared := stops <= mostClears; q.armed == wasCleared {
+				t.Errorf("after %d stops its alarm is set: %v", stops, q.armed)
+			}
+			q.AfterFunc(r.ring)
+			r.mustBe(t, time.Duration(stops+10)*time.Second)
+		})
+	}
+}
