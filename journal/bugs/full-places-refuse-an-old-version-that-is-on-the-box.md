@@ -13,5 +13,5 @@ wait for the reserve, for 6 s. A miss with no place leaves the hits' line. The f
 
 **Test.** `TestACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed`, `TestAReadWhoseOlderVersionIsOnTheBoxIsNotRefusedWhenItGivesItsPlaceUp`, and `admission/reserve_test.go`.
 
-**Cost.** Up to 1,024 more misses, and 8,192 more reads in line, while places are short. A box that is short of CPU still refuses such reads, once over 100 come in a second.
+**Cost.** Up to 1,024 more misses, and 8,192 more reads in line, while places are short. A box that is short of CPU still refuses such reads, once over a dozen or two come in a second.
 Beyond 512 at once, those whose older version is only at a site-mate are refused too.

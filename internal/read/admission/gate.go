@@ -125,7 +125,7 @@ func (g *Gate) Screen(ctx context.Context, read Read) error {
 }
 
 // Enter waits for a read's turn, and for its place if it is a miss. Unless that fails, the caller must Leave.
-// A miss whose fallback is Possible gets ErrNoRoom in place of a refusal.
+// A miss whose fallback is Possible may get ErrNoRoom in place of a refusal.
 func (g *Gate) Enter(ctx context.Context, read Read) error {
 	g.mu.Lock()
 	g.noteOfferedLocked(read)

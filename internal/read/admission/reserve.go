@@ -16,6 +16,9 @@ const (
 	// A read waits longestReserveWait for a reserve that is full. The reads that fill it find an ordinary cut in
 	// half of that time, and the rest then need only moments.
 	longestReserveWait = 6 * time.Second
+	// A box that is short of CPU lets reads try the reserve only while under mostSpared are turned away in a second.
+	// More would double its misses. The screen and the gate each count a read.
+	mostSpared = 25
 )
 
 // A Fallback is what is known of an older version, or another encoding, that could answer a miss.
@@ -42,7 +45,9 @@ func FallbackOf(rec *object.Record) Fallback {
 var ErrNoRoom = object.Refuse(object.NotNow, "this box has no room for the read")
 
 func (g *Gate) turnAway(ctx context.Context, read Read) error {
-	if read.Fallback == Possible {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.mayTryReserveLocked(read) {
 		return ErrNoRoom
 	}
 	return g.Refuse(ctx)
@@ -78,15 +83,15 @@ func (g *Gate) isReserveShutLocked(read Read) bool {
 	return read.Fallback == NotOnBox && g.reserve.taken+len(g.lines[reserved].waiting) >= maxReserved/2
 }
 
-// mayTryReserveLocked reports whether a read that has no room is worth the look for a fallback. A box that is short of CPU affords only a trickle.
+// mayTryReserveLocked reports whether a read that has no room is worth the look for a fallback.
 func (g *Gate) mayTryReserveLocked(read Read) bool {
 	if read.Fallback != Possible {
 		return false
 	}
-	if g.isShortOfPlaces {
+	if g.isShortOfPlaces || !g.Shedding() {
 		return true
 	}
 	now := time.Now()
 	g.reserve.spared.add(1, now, offeredMemory)
-	return g.reserve.spared.perSecond(now, offeredMemory) < trickle
+	return g.reserve.spared.perSecond(now, offeredMemory) < mostSpared
 }

@@ -76,7 +76,7 @@ func TestTheScreenSparesReadsThatMayFallBackUnlessTheyFloodABoxThatIsShortOfCPU(
 				passed++
 			}
 		}
-		if passed < trickle || passed > 3*trickle {
+		if passed < mostSpared || passed > 3*mostSpared {
 			t.Errorf("%d of 1,000 passed", passed)
 		}
 	})
