@@ -67,6 +67,7 @@ func (f *Freshness) Advertised() object.Version {
 // Confirm returns once this box has everything that was committed before the call, or as soon as enough holds. That takes
 // a round trip along the tree and one among the voters, which all callers share. With no leader in reach it ends only with ctx.
 func (f *Freshness) Confirm(ctx context.Context, enough func() bool) error {
+	defer f.follower.StopDeferring()()
 	if err := f.follower.Confirm(ctx, enough); err != nil {
 		return err
 	}
@@ -81,6 +82,7 @@ func (f *Freshness) Expedite() (done func()) { return f.follower.Expedite() }
 
 // Await returns once Position has reached a version. It never waits for a batch.
 func (f *Freshness) Await(ctx context.Context, v object.Version) error {
+	f.follower.TakeUpTo(ctx, v)
 	if f.view.Position() >= v {
 		return nil
 	}

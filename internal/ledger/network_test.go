@@ -55,6 +55,7 @@ type network struct {
 	// machines has the clocks of those boxes whose clocks a test sets.
 	machines  sync.Map
 	remembers bool
+	isNeeded  func(object.Name) bool
 	// noteDirs has the folder in memory of each box that has one.
 	noteDirs sync.Map
 	// cramped has the boxes whose file systems are full.
@@ -91,6 +92,8 @@ type shape struct {
 	oneBoot bool
 	// forming founds it as a new network all the same, so that it has one voter and takes only enrolments.
 	forming bool
+	// isNeeded, if set, lets boxes defer the pushes that have no such name.
+	isNeeded func(object.Name) bool
 }
 
 // simulate runs a scenario on a network that has settled, in simulated time.
@@ -106,6 +109,7 @@ func play(t testing.TB, s shape, scenario func(*network)) {
 	}
 	defer func() { n.kill(n.alive()...) }()
 	n.remembers = s.remembers
+	n.isNeeded = s.isNeeded
 	var trusted []roster.Member
 	for site := range s.sites {
 		for i := range s.boxes {
@@ -232,6 +236,7 @@ func (n *network) launch(box roster.Box, found bool) {
 	if err != nil {
 		n.Fatal(err)
 	}
+	r.DeferUnless(n.isNeeded)
 	r.Watch(func(c ledger.Change) {
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -15,9 +15,11 @@ import (
 
 // A Ledger is made of these parts and Freshness. Each uses only those before it in assemble.
 
-// A View answers from this box's own catalogue. It never waits, and sends nothing.
+// A View answers from this box's own catalogue. It sends nothing, and waits only a moment, to apply deferred entries of a name that is looked up.
 type View struct {
-	catalog     *catalog.Catalog
+	catalog *catalog.Catalog
+	// follower is nil if nothing is deferred.
+	follower    *follow.Follower
 	rosterQuota atomic.Pointer[rosterQuota]
 }
 
@@ -110,6 +112,7 @@ func assemble(c Config, r *replica.Replica) *Ledger {
 
 // connect gives the parts the voter, the follower and the fork detector, which are made from them.
 func (l *Ledger) connect() {
+	l.View.follower = l.follower
 	l.Freshness.follower = l.follower
 	l.Freshness.excerpts = l.excerpts
 	l.Writer.follower = l.follower

@@ -70,25 +70,25 @@ func TestPushesThatAreLostForgedOrOutOfOrderCostTimeAndNoFreshness(t *testing.T)
 			return true
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, busyShape(), func(n *network) {
-				defer n.keepBusy()()
-				var pushes atomic.Int64
-				n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
-					return to != briskLeaf || m.Kind != peer.KindLedgerPush || spoil(pushes.Add(1), m)
-				})
-				for range 20 {
-					n.slowestAtBriskLeaf(1)
-					if !n.fresh(n.all) {
-						n.Fatal("a box lost its lease")
-					}
-				}
-				n.SetFilter(nil)
-				time.Sleep(time.Second) // for those that are being held up
-				if pushes.Load() < 20 {
-					n.Errorf("only %d batches were pushed", pushes.Load())
-				}
+		scenario := func(n *network) {
+			defer n.keepBusy()()
+			var pushes atomic.Int64
+			n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
+				return to != briskLeaf || m.Kind != peer.KindLedgerPush || spoil(pushes.Add(1), m)
 			})
-		})
+			for range 20 {
+				n.slowestAtBriskLeaf(1)
+				if !n.fresh(n.all) {
+					n.Fatal("a box lost its lease")
+				}
+			}
+			n.SetFilter(nil)
+			time.Sleep(time.Second) // for those that are being held up
+			if pushes.Load() < 20 {
+				n.Errorf("only %d batches were pushed", pushes.Load())
+			}
+		}
+		t.Run(name, func(t *testing.T) { simulate(t, busyShape(), scenario) })
+		t.Run(name+", and deferred", func(t *testing.T) { simulate(t, deferringShape(), scenario) })
 	}
 }

@@ -31,7 +31,20 @@ func (view *View) HasLeft(box roster.Box) bool {
 }
 
 // Newest returns a name's newest record, which may be a deletion.
-func (view *View) Newest(name object.Name) (object.Record, bool) { return view.catalog.Newest(name) }
+func (view *View) Newest(name object.Name) (object.Record, bool) {
+	if view.follower != nil {
+		view.follower.TakeName(name)
+	}
+	return view.catalog.Newest(name)
+}
+
+// under is the catalogue, once it has whatever is deferred of the names that begin with a prefix.
+func (view *View) under(prefix string) *catalog.Catalog {
+	if view.follower != nil {
+		view.follower.TakePrefix(prefix)
+	}
+	return view.catalog
+}
 
 // Forgotten is the version to give with a 404 for a name that has no record. A retention rule may have dropped its deletion,
 // and this is at least as high, so a client that is told it can't be taken back to the name's bytes by a box that is behind.
@@ -63,12 +76,12 @@ func (view *View) Lookup(v object.Version) (object.Record, bool) { return view.c
 // List returns the newest record, deletions included, of up to limit names
 // that begin with prefix and come after the name after.
 func (view *View) List(prefix, after string, limit int) []object.Record {
-	return view.catalog.List(prefix, after, limit)
+	return view.under(prefix).List(prefix, after, limit)
 }
 
 // ListWithQueries is the catalogue's.
 func (view *View) ListWithQueries(prefix, after string, limit int) []object.Record {
-	return view.catalog.ListWithQueries(prefix, after, limit)
+	return view.under(prefix).ListWithQueries(prefix, after, limit)
 }
 
 // Names returns up to limit of the names that come after one, deleted ones included.
@@ -79,7 +92,7 @@ func (view *View) Names(after object.Name, limit int) []object.Name {
 // Versions returns up to limit records, deletions included, of the names that begin with prefix: by name,
 // and newest first. It resumes after a name's version, or after the whole name if afterVersion is zero.
 func (view *View) Versions(prefix string, afterName object.Name, afterVersion object.Version, limit int) []object.Record {
-	return view.catalog.Versions(prefix, afterName, afterVersion, limit)
+	return view.under(prefix).Versions(prefix, afterName, afterVersion, limit)
 }
 
 // Scan returns up to limit unreleased records after a version, in order.

@@ -25,12 +25,12 @@ func (view *View) Receipt(id object.ReceiptID) (object.Receipt, bool) {
 
 // First returns the newest record of the first name that begins with prefix and comes after another. It may be a deletion.
 func (view *View) First(prefix, after string) (object.Record, bool) {
-	return view.catalog.First(prefix, after)
+	return view.under(prefix).First(prefix, after)
 }
 
 // FirstFile is First, but passes over as many deletions as it cheaply can. passed is at or above their versions.
 func (view *View) FirstFile(prefix, after string) (r object.Record, ok bool, passed object.Version) {
-	return view.catalog.FirstFile(prefix, after)
+	return view.under(prefix).FirstFile(prefix, after)
 }
 
 // Save returns once an entry that this box has is on three boxes in two sites. Its own write may have ended before that.

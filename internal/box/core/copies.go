@@ -91,6 +91,8 @@ func (c *Copies) wireDelivery(cfg Config, shelf *keep.Shelf) {
 		Orders:    orders.New(cfg.Net, cfg.Ledger),
 	})
 	engine := c.Delivery.Engine
+	// A name's lead fetches its new version for the site, before the readers come.
+	cfg.Ledger.DeferUnless(func(name object.Name) bool { return engine.Scent.IsLead(name, 0) })
 	c.Expected = expect.NewHolder(expect.Config{
 		Net:         cfg.Net,
 		Ledger:      cfg.Ledger,

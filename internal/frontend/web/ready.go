@@ -134,12 +134,15 @@ func (r *ReadyAnswers) find(ctx context.Context, a *ask, l *lookup) *readyAnswer
 // isNewest reports whether the entries up to a position have left an answer's name and bytes
 // alone, and put them in no doubt.
 func (r *ReadyAnswers) isNewest(ready *readyAnswer, position object.Version) bool {
+	// The name is looked up at any position, since that brings in an entry for it that the ledger has deferred.
+	if newest, _ := r.ledger.Newest(ready.name); newest.Version != ready.version {
+		return false
+	}
 	if ready.position.Load() == uint64(position) {
 		return true
 	}
-	newest, _ := r.ledger.Newest(ready.name)
 	_, isKept := r.ledger.Lookup(ready.stored.Version)
-	if newest.Version != ready.version || !isKept || r.ledger.IsUnconfirmed(ready.version) {
+	if !isKept || r.ledger.IsUnconfirmed(ready.version) {
 		return false
 	}
 	ready.position.Store(uint64(position))

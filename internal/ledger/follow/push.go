@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"harborline.example/tidewater/internal/ledger/chain"
 	"harborline.example/tidewater/internal/object"
 	"harborline.example/tidewater/internal/roster"
 	"harborline.example/tidewater/internal/sys/sleep"
@@ -57,27 +56,34 @@ func (f *Follower) hearPush(from roster.Member, m peer.Message) {
 	}
 }
 
-// takePushes extends the replica with what the parent pushes.
+// takePushes extends the replica with what the parent pushes, once that is needed or has been deferred for long enough.
 func (f *Follower) takePushes(ctx context.Context) {
+	var due <-chan time.Time
 	for {
 		select {
 		case body := <-f.pushes:
-			// The poll's answer shows what is still missing, and the pull of that shows why.
-			_ = f.replica.Extend(f.joinPushes(body))
+			canWait := f.deferPushes(body)
+			if wait := f.deferFor(); canWait && wait > 0 {
+				if due == nil {
+					due = time.After(wait)
+				}
+				continue
+			}
+		case <-f.deferral.wanted:
+		case <-due:
 		case <-ctx.Done():
 			return
 		}
+		due = nil
+		f.takeDeferred()
 	}
 }
 
-// joinPushes makes one run of a push and those that wait behind it, so that they share one sync.
-func (f *Follower) joinPushes(first []byte) chain.Run {
-	all, _ := wire.Decode[chain.Run](first) // one that is malformed has no entries
+// deferPushes defers a push and those that wait behind it, so that they share one sync. It reports whether all can wait.
+func (f *Follower) deferPushes(first []byte) (canWait bool) {
+	canWait = f.deferPush(first)
 	for range len(f.pushes) {
-		next, _ := wire.Decode[chain.Run](<-f.pushes)
-		if len(next.Entries) > 0 && next.Entries[0].Position == all.Head.Position+1 {
-			all = chain.Run{Entries: append(all.Entries, next.Entries...), Head: next.Head, Seal: next.Seal}
-		}
+		canWait = f.deferPush(<-f.pushes) && canWait
 	}
-	return all
+	return canWait
 }

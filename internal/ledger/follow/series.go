@@ -64,6 +64,13 @@ func (w *wantedSeries) current(now time.Time) seriesSet {
 	return set
 }
 
+func (w *wantedSeries) has(s object.Series) bool {
+	slot := slotOf(s)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return (w.recent[slot/8]|w.older[slot/8])&(1<<(slot%8)) != 0
+}
+
 func (w *wantedSeries) noteRecord(rec *object.Record) {
 	slot := slotOf(rec.Series())
 	w.mu.Lock()

@@ -38,3 +38,11 @@ func (r *Replica) diskTime() (total time.Duration) {
 	}
 	return total + time.Duration(r.wroteFor.Load())
 }
+
+// WriteTime is how long the disk has taken over the run that it is writing, or else took over the last.
+func (r *Replica) WriteTime() time.Duration {
+	if since := r.writingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return time.Duration(r.lastWroteFor.Load())
+}
