@@ -54,6 +54,14 @@ func TestShortBatchesCostOneMessageEachAndEndWithTheReadsThatWantThem(t *testing
 }
 
 func TestPushesThatAreLostForgedOrOutOfOrderCostTimeAndNoFreshness(t *testing.T) {
+	spoilPushes(t, busyShape())
+}
+
+func TestDeferredPushesThatAreLostForgedOrOutOfOrderCostTimeAndNoFreshness(t *testing.T) {
+	spoilPushes(t, deferringShape())
+}
+
+func spoilPushes(t *testing.T, s shape) {
 	for name, spoil := range map[string]func(turn int64, push peer.Message) (isDelivered bool){
 		"all are lost":  func(int64, peer.Message) bool { return false },
 		"some are lost": func(turn int64, _ peer.Message) bool { return turn%5 != 0 },
@@ -70,25 +78,25 @@ func TestPushesThatAreLostForgedOrOutOfOrderCostTimeAndNoFreshness(t *testing.T)
 			return true
 		},
 	} {
-		scenario := func(n *network) {
-			defer n.keepBusy()()
-			var pushes atomic.Int64
-			n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
-				return to != briskLeaf || m.Kind != peer.KindLedgerPush || spoil(pushes.Add(1), m)
-			})
-			for range 20 {
-				n.slowestAtBriskLeaf(1)
-				if !n.fresh(n.all) {
-					n.Fatal("a box lost its lease")
+		t.Run(name, func(t *testing.T) {
+			simulate(t, s, func(n *network) {
+				defer n.keepBusy()()
+				var pushes atomic.Int64
+				n.SetFilter(func(_, to roster.Box, m peer.Message) bool {
+					return to != briskLeaf || m.Kind != peer.KindLedgerPush || spoil(pushes.Add(1), m)
+				})
+				for range 20 {
+					n.slowestAtBriskLeaf(1)
+					if !n.fresh(n.all) {
+						n.Fatal("a box lost its lease")
+					}
 				}
-			}
-			n.SetFilter(nil)
-			time.Sleep(time.Second) // for those that are being held up
-			if pushes.Load() < 20 {
-				n.Errorf("only %d batches were pushed", pushes.Load())
-			}
-		}
-		t.Run(name, func(t *testing.T) { simulate(t, busyShape(), scenario) })
-		t.Run(name+", and deferred", func(t *testing.T) { simulate(t, deferringShape(), scenario) })
+				n.SetFilter(nil)
+				time.Sleep(time.Second) // for those that are being held up
+				if pushes.Load() < 20 {
+					n.Errorf("only %d batches were pushed", pushes.Load())
+				}
+			})
+		})
 	}
 }
