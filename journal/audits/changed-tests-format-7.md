@@ -54,4 +54,4 @@ Each was read by somebody who did not write it, unless its row says otherwise.
 | `681a6da2` allows the test of rolling kills [one 503](../bugs/retry-is-overtaken-by-its-first-try.md). | Fair, as checked by a second reader. The docs promise that answer. It is allowed once, only after a try that a kill cut short, and only if the name then has that try's bytes. |
 | A dead box's repair may take [a third entry](../bugs/two-stewards-record-one-silence.md), if two stewards record its silence within 100 ms. | Fair, as checked by a second reader. The entry changes nothing, and is allowed once. |
 | `68b9d4ff` has two tests of a box that knows that it is behind expect 503 after 9 s, and not the old version. | Fair as tests: they had required a leak, keep their limits of time, and gain a leg in which the box is cut off again and must serve. The promise did change: such a box [refuses more](../bugs/late-box-serves-a-closed-bucket-after-its-hold.md). |
-| `fc3d38b1` and `525dc476` fit the fetch machine's scripts to one lock for each version. | Fair. No limit or expected request changed, but for a call-off that is now required, and the test of what is left over is stricter. The count of ticks for 3,000 late jobs leaves out the one ring that each version has as it joins. `lab/layers` lets that package use atomic counters and a `sync.Map`, and still no clock, disk or network. |
+| `fc3d38b1` and `525dc476` fit the fetch machine's scripts to one lock for each version. | Fair. No limit or expected request changed, but for a call-off that is now required, and the test of what is left over is stricter. The count of ticks for 1,000 late jobs leaves out the one ring that each version has as it joins. `lab/layers` lets that package use atomic counters and a `sync.Map`, and still no clock, disk or network. |
