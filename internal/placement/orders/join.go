@@ -160,6 +160,7 @@ func (s *search) tryEach(ctx context.Context, others []referral) []roster.Box {
 func (s *search) ask(ctx context.Context, box roster.Box, insists bool) answer {
 	s.mu.Lock()
 	s.order.asking = box
+	s.order.isEndedByAsked = false
 	s.mu.Unlock()
 	q := s.request
 	q.Insists = insists
@@ -240,6 +241,9 @@ func (s *search) settle(path []roster.Box) {
 		}
 		r.callAt = (now + period).Truncate(leastRenewalPeriod) // so a box's renewals share their packets and wake-ups
 		r.failures = 0
+	}
+	if path != nil && r.isEndedByAsked {
+		r.callAt = now // at the next review
 	}
 	if s.orders[r.id] == nil { // it lapsed meanwhile
 		s.sendLapse(r)

@@ -48,6 +48,8 @@ type standingOrder struct {
 	isCalling      bool
 	asking         roster.Box
 	failures       int
+	// isEndedByAsked is set if that box has ended the order meanwhile. Its answer may be from before that.
+	isEndedByAsked bool
 	// owed is how many versions must come in time to make up for those missed since firstMissed.
 	owed        int
 	firstMissed time.Duration

@@ -137,9 +137,16 @@ func (o *StandingOrders) hearEnd(_ context.Context, from roster.Member, e end) (
 	if s, ok := o.known.Peek(e.Series); ok && e.Lapsed {
 		s.registered = slices.DeleteFunc(s.registered, func(g registration) bool { return g.Box == from.Box })
 	}
-	if r := o.orders[e.Series]; r != nil && r.parent() == from.Box {
+	r := o.orders[e.Series]
+	if r == nil {
+		return struct{}{}, nil
+	}
+	if r.asking == from.Box {
+		r.isEndedByAsked = true
+	}
+	if r.parent() == from.Box {
 		o.loseParentLocked(r)
-	} else if r != nil {
+	} else {
 		r.dropChild(from.Box)
 	}
 	return struct{}{}, nil
