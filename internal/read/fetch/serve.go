@@ -36,6 +36,9 @@ func (f *Fetcher) serve(ctx context.Context, from roster.Member, m peer.Message)
 		if r.role == machine.Lead && !mate {
 			r.role = machine.Holder // no box fetches on another site's behalf
 		}
+		if r.first == machine.ChunkHashes {
+			r.priority = machine.Start // as they are for any chunk that needs them, so that they are sent once
+		}
 		relay := machine.Relay{To: from.Box, Priority: r.priority}
 		known := max(r.near+1, r.first+r.count) <= rec.Chunks()
 		for chunk := r.first; chunk < r.first+r.count; chunk++ {

@@ -90,19 +90,12 @@ func withoutJob(jobs []*job, j *job) []*job {
 
 // askMates makes the first request of each job whose Transfer is alone, if that is to a site-mate. Any other has its Transfer join.
 func (s *Step) askMates() {
-	left := 0
-	for at := 0; at < len(s.ready); at++ {
-		j := s.ready[at]
-		if j.isJoined || !s.askMate(j) {
-			s.ready[left] = j
-			left++
+	for _, j := range s.ready {
+		if !j.isJoined && !s.askMate(j) {
+			s.join(j.Transfer)
 		}
 	}
-	clear(s.ready[left:])
-	s.ready = s.ready[:left]
-	for _, j := range s.ready {
-		s.join(j.Transfer)
-	}
+	s.ready = slices.DeleteFunc(s.ready, func(j *job) bool { return j.place != inReady })
 }
 
 func (s *Step) askMate(j *job) (isAsked bool) {

@@ -169,8 +169,13 @@ func newUplink() uplink {
 	return uplink{link: link{speed: firstSpeed}, paths: map[roster.Site]*path{}}
 }
 
-// Speed is how many bytes a second the uplink has lately been seen to carry at best.
-func (m *Machine) Speed() float64 { return m.uplink.speed }
+// Speed is how many bytes a second the uplink has lately been seen to carry at best, within any limit.
+func (m *Machine) Speed() float64 {
+	if limit := m.view.SpeedLimit(); limit > 0 {
+		return min(limit, m.uplink.speed)
+	}
+	return m.uplink.speed
+}
 
 // Busy reports whether a read is waiting for room on the uplink.
 func (m *Machine) Busy() bool {

@@ -127,3 +127,15 @@ func TestAfterItsOwnLongPauseABoxStillNoticesASilentSource(t *testing.T) {
 	s.want("ann", Start, 1).then("ask near for 1")
 	s.after(3*leadWait).then("doubt near", "search")
 }
+
+type limitedView struct{ *script }
+
+func (limitedView) SpeedLimit() float64 { return 10 * mbit }
+
+func TestABoxThatHasFetchedNothingKnowsItsUplinksLimit(t *testing.T) {
+	s := play(t)
+	s.view = limitedView{s}
+	if s.Speed() != 10*mbit {
+		t.Errorf("it takes the speed to be %v", s.Speed())
+	}
+}
