@@ -68,7 +68,33 @@ So with about a quarter of its CPU, and clients that retry, a site still tips, t
 Below a half, not every refusal comes within 3 s.
 
 A healthy site was timed twice with each build, on a crowded machine. A mixed read took 285 and 250 µs, where it had taken 253 and 238, and its p99 was 26 and 19 ms, where it had been 9 and 11.
-That is not traced. A hit took 27 and 34 µs, against 32. Of a cold burst of 3,000 none was refused, where the old gate once refused 514.
+[That was mostly noise](#what-the-gate-costs-a-healthy-site). A hit took 27 and 34 µs, against 32. Of a cold burst of 3,000 none was refused, where the old gate once refused 514.
+
+## What the gate costs a healthy site
+
+Those p99s were each the worst of four seconds, which goes from 8 to 50 ms with either build. So two sites ran at the same time, each on a core of its own, and changed builds between runs of 10 or 12 s.
+
+| over 0.4.0, at 2,000 to 3,500 reads a second | CPU | the median second's p99, ms: 0.4.0, and this |
+| --- | --- | --- |
+| as first built | 1.03, 1.02, 1.04, 0.98 | 6, 6; 5, 4.5; 7, 7; 6.5, 6 |
+| with [cheaper rounds, timers and guesses](the-door-again.md) | 0.89, 0.93, 0.99, 1.00 | 9.2, 7.5; 6.0, 5.6; 5.7, 5.8; 7.7, 6.9 |
+
+No request or read waited for a turn, even with two busy loops on the site's core. The gate was 0.55% of a box. Its rounds also woke the runtime's monitor, for 50 more wake-ups a second.
+Those have gone, and most requests no longer take the lock.
+
+## A cheaper calm read makes a third of the CPU less
+
+The trial sets its rate so that a calm site takes two thirds of a core. Calm reads have since become about an eighth cheaper, and hits commoner, while a starved box's hit, refusal and new connection cost what they did.
+So at a third of its CPU a site now has about 75 µs for each read, where it had 87, and **it leaves 14 to 79% unanswered,** where a tenth is allowed. The build before left 0, 5, 6 and 24%.
+
+At the same rate and the same CPU the two builds tipped alike: of 12,000 reads in the last 4 s, 2,900 and 2,500 timed out. On that crowded machine a starved answer took about 80 µs, of which sending was a third, and new connections took a fifth of the CPU.
+Once a site answers less than it is offered, each read that it lacks comes as a dial, which deepens the lack. Each of these ran beside the unchanged build, or another of them, once or twice. None was kept.
+
+| | |
+| --- | --- |
+| While the requests' line is old and most are served, refusals earn no turns, and hits of several chunks yield three rounds in four | Fewer timed out in one run, and more in the other. Connections grew faster in both. |
+| In that state, a batch of newcomers waits for six turns | Connections still grew, to 7,000 against 8,600. |
+| The port is never full, or rounds take three times the requests | Both barely kept up, at half of their calm CPU. |
 
 ## A refusal can't be much cheaper than a hit
 
@@ -79,7 +105,7 @@ So a site with a fifth of its CPU has about 50 µs for each read, of which the l
 
 ## Left open
 
-- While 4,096 reads have all waited for under 3 s, as at the start of a cut at a very busy box, further misses are refused, even those that a site-mate or an older version could answer.
+- While 4,096 reads have all waited for under 3 s, as at the start of a cut at a very busy box, further misses are refused, even those that a site-mate could answer. Those with an older version have [a reserve](bugs/full-places-refuse-an-old-version-that-is-on-the-box.md).
 - The fetcher still takes a link that is 1.5 s late for a thin one, and rations it. So the box stays small, but refuses most of its misses meanwhile.
 - The promise that a box refuses nothing while under 100 costly reads a second come is kept. So at such a rate only the places bound a starved box, and its reads are late, and not refused.
 - A box that was idle takes a second or two to count a sudden load as more than that, and what it begins meanwhile may be late.
