@@ -27,18 +27,34 @@ func (e *Engine) Offer(rec object.Record, chunk int, data buffer.Bytes, hashes o
 	piece := rec.PieceOf(chunk)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	worth, ok := e.table.Wants(piece, object.Only(chunk), uplink)
-	if !ok || !e.putLocked(rec, chunk, data, hashes, worth) {
-		e.table.Missed(piece, object.Only(chunk))
+	worth, isWanted := e.table.Wants(piece, object.Only(chunk), uplink)
+	if !e.cloneLocked(&rec, chunk, data, hashes, worth, isWanted) {
 		e.rememberLocked(&rec, data)
-		return
 	}
-	e.noteCloneLocked(&rec, chunk)
 }
 
-// noteCloneLocked follows the storing of a chunk that the clone rule wanted.
-func (e *Engine) noteCloneLocked(rec *object.Record, chunk int) {
+// isRewritten reports whether a version's name has had another. The record of a variant, a part or a release's file doesn't say.
+func (e *Engine) isRewritten(rec *object.Record) bool {
+	if rec.Previous != 0 {
+		return true
+	}
+	newest, _ := e.Catalog.Newest(rec.Name.Whole())
+	return newest.Previous != 0
+}
+
+// cloneLocked stores a chunk that the clone rule wants. One of a rewritten name is stored anyway if there is free room:
+// a box that had served it, and kept no copy, could go back to an older version in a cut.
+func (e *Engine) cloneLocked(rec *object.Record, chunk int, data buffer.Bytes, hashes object.ChunkHashes, worth placement.Worth, isWanted bool) (isKept bool) {
 	piece := rec.PieceOf(chunk)
+	if isWanted {
+		isKept = e.putLocked(*rec, chunk, data, hashes, worth)
+	} else if e.table.Knows(piece) && e.isRewritten(rec) {
+		isKept = e.Cache.Put(*rec, chunk, data, hashes) == nil
+	}
+	if !isKept {
+		e.table.Missed(piece, object.Only(chunk))
+		return false
+	}
 	c := e.syncLocked(piece)
 	switch first := c.Held == object.Only(chunk); {
 	case first && c.Prefetched:
@@ -46,10 +62,14 @@ func (e *Engine) noteCloneLocked(rec *object.Record, chunk int) {
 	case first && piece.Index == 0 && c.ForSite:
 		e.stats.Clones++
 		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from another site, and it is worth its room")
-	case first && piece.Index == 0:
+	case first && piece.Index == 0 && isWanted:
 		e.stats.Clones++
 		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from a site-mate, and it is read here often enough for a second copy")
+	case first && piece.Index == 0:
+		e.stats.Clones++
+		e.decide(placement.Clone, rec.Version, rec.Name, "a read brought it from a site-mate, and the box must not go back to an older version")
 	}
+	return true
 }
 
 // putLocked stores a chunk, pushing out poorer copies if need be.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"harborline.example/tidewater/internal/object"
+	placement "harborline.example/tidewater/internal/placement/rules"
 	"harborline.example/tidewater/internal/sys/buffer"
 )
 
@@ -27,10 +28,12 @@ func (e *Engine) reconsiderLocked(rec *object.Record) {
 	if data.Data == nil || e.Cache.OnFloor(*rec) {
 		return
 	}
-	worth, ok := e.table.StillWants(piece)
-	if !ok || !e.putLocked(*rec, 0, data, nil, worth) {
-		e.table.Missed(piece, object.Only(0))
-		return
-	}
-	e.noteCloneLocked(rec, 0)
+	worth, isWanted := e.table.StillWants(piece, e.standsInForLead(rec.Name))
+	e.cloneLocked(rec, 0, data, nil, worth, isWanted)
+}
+
+// standsInForLead reports whether no other box can be counted on for the site's copy of a name's start.
+func (e *Engine) standsInForLead(name object.Name) bool {
+	lead, ok := placement.Lead(e.Catalog.Roster().In(e.self.Site), name.LeadKey(0), nil)
+	return !ok || lead.Box == e.self.Box || e.Net.Link(lead.Box).Suspect
 }

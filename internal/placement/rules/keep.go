@@ -95,11 +95,13 @@ func (t *Table) Wants(p object.Piece, chunks object.ChunkSet, uplink bool) (Wort
 }
 
 // StillWants is Wants for bytes that the box has had in memory since they passed through, so that none have moved.
-func (t *Table) StillWants(p object.Piece) (Worth, bool) {
+// If the box stands in for their lead, a fetch would have made them the site's copy, and so does this.
+func (t *Table) StillWants(p object.Piece, standsIn bool) (Worth, bool) {
 	e := t.find(p)
 	if e == nil {
 		return 0, false
 	}
+	e.lead = e.lead || standsIn && !e.floorInSite
 	return t.wants(e)
 }
 

@@ -1,15 +1,13 @@
 package delivery_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"harborline.example/tidewater/internal/api"
-	"harborline.example/tidewater/internal/custody/store"
-	"harborline.example/tidewater/internal/custody/store/storetest"
 	"harborline.example/tidewater/internal/object"
-	"harborline.example/tidewater/internal/read/cache"
 	"harborline.example/tidewater/internal/roster"
 )
 
@@ -71,17 +69,19 @@ func TestAnErasedObjectLeavesMemory(t *testing.T) {
 	}
 }
 
-func TestTheReadThatGivesANewVersionInMemoryACopyEndsOnlyOnceThatIsOnTheDisk(t *testing.T) {
-	scenario(t, line(3, 2), func(r *rig) {
-		r.publish("b/board", kb, "a0")
-		newer := r.publish("b/board", kb, "a0")
-		other := r.readOnceFromASiteMate(newer)
+func TestASmallObjectInMemoryBecomesTheSitesCopyOnceItsLeadIsGone(t *testing.T) {
+	scenario(t, line(3, 3), func(r *rig) {
+		icon := r.publish("b/icon", 5*kb, "a0")
+		lead, next := r.roles("c", icon.Name)
+		other := slices.DeleteFunc([]roster.Box{"c0", "c1", "c2"}, func(b roster.Box) bool { return b == lead || b == next })[0]
+		r.get(other, icon.Name)
+		r.world.Kill(lead)
 		b := r.boxes[other]
-		for reads := 0; reads < 20 && !b.Fetcher.Keeps(&newer); reads++ {
-			r.get(other, newer.Name)
-		}
-		if !cache.Open(storetest.Dir(t, b.dir), store.NewBudget(100*mb), b.floor).Has(newer, 0) {
-			t.Error("a restart would lose it")
+		b.Fetcher.Net.Probe(lead)
+		time.Sleep(5 * time.Second)
+		r.get(other, icon.Name)
+		if !b.Fetcher.Keeps(&icon) {
+			t.Error("the site has no copy")
 		}
 	})
 }
