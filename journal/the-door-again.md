@@ -2,7 +2,7 @@
 
 **Problem.** A calm box was to take 0.6 of 0.4.0's CPU. This entry has the part that is not fetching, the mesh, the cache or the ledger.
 
-**Result: about a twentieth, where riders use HTTP/2.** The door's profile is flat, and a wake-up that finds nothing to do is far cheaper than was thought.
+**Result: about a twentieth where riders use HTTP/2, by adding up the rows below. They were not timed together.** The door's profile is flat, and a wake-up that finds nothing to do is far cheaper than was thought.
 
 ## Where it goes
 
@@ -21,7 +21,7 @@ This is 12 boxes of a stadium and 4 of a station, at 100 reads a second each, on
 
 **Sample the cores, and not the processes.** `perf record -p` starts and stops a timer at each switch. It put `finish_task_switch` at 12%, and `perf record -C` at 2%.
 
-Of the ten or so system calls of a hit, four or five are the runtime's polls and the read that finds the socket empty. Skipping that read is not safe: the poller is edge-triggered, and forgets an edge as a read begins.
+Of the ten or so system calls of a hit, three or four are the runtime's polls and the read that finds the socket empty. Skipping that read is not safe: the poller is edge-triggered, and forgets an edge as a read begins.
 
 ## Each change
 

@@ -9,3 +9,5 @@
 **Fix.** A miss, or a wait for the ledger, [needs a turn and a place](../pools.md) before it does any work, and is refused if it can't have them in time.
 
 **Test.** `TestABoxThatLosesMostOfItsCPUServesWhatItCanAndRefusesTheRestInTime`, `TestOnlySoManyReadsWaitForTheLedgerAndTheRestAreRefusedAtOnce`.
+
+**Open again.** Calm reads have become cheaper, so the same share of the CPU is less, and the case fails. [The pools](../pools.md#a-cheaper-calm-read-makes-a-third-of-the-cpu-less) have the figures, and what was tried.
