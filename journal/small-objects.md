@@ -2,7 +2,7 @@
 
 **Problem.** A calm box answered three reads in five from a site-mate, and a third of those were of bytes that it had read before. Placement and the cache were a fifth of its profile.
 
-**Result.** Hits rose from 38 to 58 in a hundred, and a box takes 4 to 8% less CPU with its disk in memory. Ordering a feed only at its lead gained nothing, and the wait for a sync is needed.
+**Result.** Hits rose from 38 to 58 in a hundred, and a box takes 2 to 7% less CPU. Ordering a feed only at its lead gained nothing, and the wait for a sync is needed.
 
 ## How it was measured
 
@@ -10,7 +10,7 @@ Two stadiums of 8 boxes get the same reads at once, 100 a second at each box, an
 A ratio is the CPU with a change over that without. One build against itself gave 1.01. The builds changed places in the middle run of three.
 The first stadium has about 15 stale reads of 16,330 and the second 30, whatever they run, and no change moved either. The p99 was 20 to 27 ms, and up to 70 while other work took the cores. It followed no change.
 
-| change | disks | CPU, three runs | messages a second | hits of 100 |
+| change | disks | CPU, each run | messages a second | hits of 100 |
 | --- | --- | --- | --- | --- |
 | Memory, for names with one version | in memory | 0.97, 0.96, 0.97 | 234 → 209 | 38 → 51 |
 | Reckoning less | in memory | 0.99, **1.01**, 0.97 | the same | |
@@ -20,6 +20,7 @@ The first stadium has about 15 stale reads of 16,330 and the second 30, whatever
 | Keeping all that is read of a rewritten name, which mends a bug | ext4 | **1.04, 1.04** | the same | |
 | The same | in memory | 0.98 | | |
 | **All that was kept** | in memory | 0.93, 0.96 | 230 → 189 | 38 → 59 |
+| The same | ext4 | 0.94, 0.98 | 228 → 187 | 38 → 59 |
 | Only the lead orders a feed (not kept) | ext4 | 0.99, 0.99, **1.01** | 191 → 182 | 59 → 56 |
 | No wait for a sync (not kept) | ext4 | 0.98, 0.98, 0.96 | the same | |
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"math"
 
 	"harborline.example/tidewater/internal/custody/store"
 	"harborline.example/tidewater/internal/object"
@@ -38,7 +39,7 @@ func (e *Engine) isRewritten(rec *object.Record) bool {
 	if rec.Previous != 0 {
 		return true
 	}
-	newest, _ := e.Catalog.Newest(rec.Name.Whole())
+	newest, _ := e.Catalog.Before(rec.Name.Whole(), math.MaxUint64) // not Newest, which may wait for the ledger
 	return newest.Previous != 0
 }
 
