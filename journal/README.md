@@ -45,6 +45,9 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Reading
 
+- [transfers](transfers.md): a miss under its own lock, calling off, and what one message for an answer would cost
+- [small-objects](small-objects.md): small objects in memory, and which reads must wait for a sync
+- [the-door-again](the-door-again.md): a flat profile, and wake-ups that cost less than was thought
 - [pools](pools.md): turns and places, in place of a gate that had to sense an overload
 - [lateness-stays-put](lateness-stays-put.md): a starved box takes neither its site nor the leader with it
 - [standing](standing.md): a box is behind until it has caught up
@@ -124,6 +127,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 - [ledger-cuts](ledger-cuts.md): snapshots that cross an uplink once, a tree that follows the map, and who searches in a cut
 - [beats](beats.md): a box that loses freshness asks less; proofs by challenge alone, at a rate that the receiver sets
 - [signed-freshness](signed-freshness.md): a stolen parent can no longer say that there is no news; challenges that set a clock, and not one for each renewal
+- [deferred-batches](deferred-batches.md): a leaf takes the ledger's pushes only when it needs them
+- [cost-of-a-message](cost-of-a-message.md): the mesh beside bare Go, and TLS records of our own
 - [ledger-batches](ledger-batches.md): two wake-ups a second for fifty publishes, and none of the wait for those who can't
 - [mesh](mesh.md): warm connections, and framing. **Replaced** in part by decision 6.
 - [scale](scale.md): the climb to 4,000 boxes, and the runs that failed
@@ -185,6 +190,8 @@ whose mechanisms have gone, and [audits](audits/README.md) the independent check
 
 ### Measuring
 
+- [half-the-cpu](half-the-cpu.md): an aim that was missed, each change's gain, and 400 boxes before and after
+- [finding-flaky-tests](finding-flaky-tests.md): 44,000 repeats, and the races that they showed
 - [cost-of-format-7](cost-of-format-7.md): what a round of mends cost reads and publishes
 The first baseline is `d60818b3d47aaef925ea24aed14aef18b4a4468b`, the first commit at which a whole network passed its
 scenarios on real processes. [The benchmarks](../docs/BENCHMARKS.md) have the present figures.

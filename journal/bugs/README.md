@@ -22,9 +22,7 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [expected-file-is-dropped-before-its-next-has-come](expected-file-is-dropped-before-its-next-has-come.md) | a venue keeps neither version of an expected file whole | `TestKnownIssueAVenueKeepsAVersionUntilAllItsBoxesHaveTheirShareOfTheNext` |
 | [false-queue-holds-a-read](false-queue-holds-a-read.md) | a stolen box can have its site-mates' reads in a cut wait 30 s | `TestKnownIssueASiteMateThatReportsAQueueInACutOnlyDelaysTheOldVersion`, `TestKnownIssueAFalseReportOfAQueueHoldsAReadForUnderTenSeconds` |
 | [float-keeps-the-routers-address-after-its-reboot](float-keeps-the-routers-address-after-its-reboot.md) | a box keeps an address whose owner was off for a moment | `TestKnownIssueAnotherMachineHasItsAddressBackAfterItsReboot` |
-| [full-places-refuse-an-old-version-that-is-on-the-box](full-places-refuse-an-old-version-that-is-on-the-box.md) | a crowd at the start of a cut costs others their old versions | `TestKnownIssueACrowdAtTheStartOfACutLeavesOldVersionsOnTheBoxServed` |
 | [get-to-a-pipe-holds-the-whole-file-in-memory](get-to-a-pipe-holds-the-whole-file-in-memory.md) | `get` to standard output needs memory for the whole version | `TestKnownIssueAGetToStandardOutputNeverHasAllOfALargeVersionInMemory` |
-| [given-up-put-undoes-the-same-clients-deploy](given-up-put-undoes-the-same-clients-deploy.md) | a held put lands after the same user's deploy | none |
 | [go-get-is-starved-by-its-own-puts](go-get-is-starved-by-its-own-puts.md) | a slow `Get` fails while its `Client` keeps publishing that name | `TestAGetEndsThoughItsClientKeepsPublishingThatName` |
 | [handshake-burst-delays-newcomers](handshake-burst-delays-newcomers.md) | a rider who connects within a burst of TLS handshakes waits for the burst | `TestKnownIssueRidersWithinABurstOfHandshakesAreServedInTime` |
 | [heal-refuses-everything](heal-refuses-everything.md) | a box that is far behind refuses calls and an origin's files under new settings | `TestKnownIssueALateBoxServesAnOriginsFileUnderNewSettings` |
@@ -50,14 +48,14 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [origin-file-dated-ahead-is-fetched-whole-each-second](origin-file-dated-ahead-is-fetched-whole-each-second.md) | an origin's file with a date in the future is never confirmed | `TestKnownIssueAFileThatIsDatedAheadIsNotFetchedWholeEachSecond` |
 | [other-sites-host-names-lock-riders-out-of-a-cut-off-box](other-sites-host-names-lock-riders-out-of-a-cut-off-box.md) | freeing over 1,024 host names refuses riders at others | `TestKnownIssueFreeingOtherHostNamesRefusesNoRiderInACut` |
 | [overload-outlasts-its-flood](overload-outlasts-its-flood.md) | starved boxes take 40 s to get over a flood, and refuse a few reads after their limit has gone | `TestKnownIssueStarvedBoxesGetOverAFloodInTime` |
-| [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | none |
+| [proxy-hides-an-abandoned-write](proxy-hides-an-abandoned-write.md) | a write that was given up behind a proxy undoes a later one | `TestKnownIssueAWriteThatAProxyHoldsUndoesNoLaterOneOfAnotherClients` |
 | [redirect-to-the-same-path-locks-the-clients-out](redirect-to-the-same-path-locks-the-clients-out.md) | a redirect to the same path at another site passes for a step back | `TestKnownIssueARedirectToTheSamePathAtAnotherSiteIsFollowed` |
 | [redirects-that-differ-by-query-lock-the-clients-out](redirects-that-differ-by-query-lock-the-clients-out.md) | two targets that differ only by their query pass for one name | `TestKnownIssueRedirectsWhoseTargetsDifferOnlyByQueryAreOfTwoNames` |
 | [repair-leaves-no-room-for-last-copies](repair-leaves-no-room-for-last-copies.md) | third copies may fill disks of like size | `TestKnownIssueALastCopyFindsRoomForASecondAfterAnEarlierRepair` |
 | [restarting-site-refuses-its-riders](restarting-site-refuses-its-riders.md) | when a whole site restarts, its riders are refused for a few seconds | `TestABoxThatIsStartingWithNoSiteMateToServeItsRidersRefusesNone` |
 | [restore-gives-up-what-boxes-behind-nat-have](restore-gives-up-what-boxes-behind-nat-have.md) | a restore took running boxes behind NAT for silent | `TestKnownIssueARecoveryAtANewAddressHearsARunningBoxBehindNAT` |
 | [resume-at-an-origins-host-name-asks-the-origin](resume-at-an-origins-host-name-asks-the-origin.md) | the Go client can't resume at the host name of a bucket with an origin | `TestKnownIssueADownloadResumesAtTheHostNameOfABucketWithAnOrigin` |
-| [returning-box-judges-parts-apart](returning-box-judges-parts-apart.md) | a box that was off may delete older trash for a version that doesn't fit | none |
+| [returning-box-judges-parts-apart](returning-box-judges-parts-apart.md) | a box that was off may delete older trash for a version that doesn't fit | `TestKnownIssueALargeVersionWhoseErasureABoxMissedPushesOutNoOlderTrash` |
 | [riders-behind-a-firewall-hang-when-an-address-moves](riders-behind-a-firewall-hang-when-an-address-moves.md) | a stateful router drops the prompt that resets riders | none |
 | [s3-first-range-comes-last](s3-first-range-comes-last.md) | an S3 tool with no `If-Match` can still join two versions | `TestKnownIssueABareDownloadThatAsksForItsFirstRangeLastJoinsNoVersions` |
 | [s3-range-is-refused-once-another-name-expires](s3-range-is-refused-once-another-name-expires.md) | one expiry shut old S3 tools out of a whole bucket | `TestANewNameIsNotTakenForAnyOfManyThatWereForgotten` |
@@ -69,6 +67,8 @@ else found on trying to break the fix. A *case* is the script with which a revie
 | [short-link-ends-a-long-links-cookie](short-link-ends-a-long-links-cookie.md) | a short link replaces a long one's cookie | `TestKnownIssueAShortLinkLeavesALongLinksCookieAlone` |
 | [slow-box-is-not-told-from-a-busy-one](slow-box-is-not-told-from-a-busy-one.md) | near saturation, a slow box may keep its roles | `TestAPeerThatIsAlwaysSlowIsFoundAmongOthersThatAreSometimesBusy` |
 | [some-reads-need-the-voters](some-reads-need-the-voters.md) | with every voter dead, three more kinds of read get 503 | `TestWithEveryVoterDeadEveryKindOfReadGoesOn` |
+| [stale-start-refuses-a-client-that-looks-the-same](stale-start-refuses-a-client-that-looks-the-same.md) | one client's stale S3 download costs another its ranges | `TestKnownIssueAStaleStartRefusesNoOtherClientThatLooksTheSame` |
+| [starved-box-neither-answers-nor-refuses](starved-box-neither-answers-nor-refuses.md) | with a third of its CPU, a site left reads unanswered for 10 s | none |
 | [stolen-head-holds-restarted-voters](stolen-head-holds-restarted-voters.md) | a stolen box's head of a given-up branch holds voters that have all just started | `TestAThiefsHeadOfAnotherBranchDoesNotHoldVotersThatHaveAllJustStarted` |
 | [stolen-lead-fails-its-sites-reads](stolen-lead-fails-its-sites-reads.md) | a stolen box can make its site-mates' reads fail, with honest holders in reach | `TestKnownIssueAStolenLeadCannotFailItsSiteMatesRead` |
 | [stolen-stand-in-has-a-thin-links-time](stolen-stand-in-has-a-thin-links-time.md) | a thief slows a repair by more than the minute that was promised | `TestKnownIssueAStolenStandInIsSoonReplacedHoweverMuchItWasGiven` |
@@ -99,6 +99,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [aborted-upload-still-fills-the-quota](aborted-upload-still-fills-the-quota.md) | pieces of an upload that was given up stayed for an hour |
 | [audit-misses-an-upload-given-up](audit-misses-an-upload-given-up.md) | an order was not in the audit trail |
 | [box-restored-by-cp-serves-a-deleted-file](box-restored-by-cp-serves-a-deleted-file.md) | files that were copied over the old ones passed for the originals |
+| [box-with-room-goes-back-once-its-lead-is-gone](box-with-room-goes-back-once-its-lead-is-gone.md) | a box with an empty disk served an older version than it had before |
 | [broken-large-upload-empties-the-trash](broken-large-upload-empties-the-trash.md) | an upload that was never published deleted every box's trash |
 | [broken-off-undo-leaves-a-box-crashing](broken-off-undo-leaves-a-box-crashing.md) | a second trial ended the first program's probation |
 | [burst-of-reads-keeps-the-news-from-a-site](burst-of-reads-keeps-the-news-from-a-site.md) | one second's reads kept the ledger's news from a site for half a minute |
@@ -109,6 +110,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [crowded-late-box-calls-a-public-file-private](crowded-late-box-calls-a-public-file-private.md) | a box that knew it was behind gave 401 |
 | [deploy-drops-an-order-whose-payment-was-sent](deploy-drops-an-order-whose-payment-was-sent.md) | an order was paid for and not saved |
 | [deploy-of-a-day-old-release-fails](deploy-of-a-day-old-release-fails.md) | a day later, a deploy uploaded sound files again, and then failed |
+| [displaced-order-believes-its-old-answer](displaced-order-believes-its-old-answer.md) | a site was sent none of a stream for some seconds |
 | [drain-strands-kept-copies-that-a-restore-gave-up](drain-strands-kept-copies-that-a-restore-gave-up.md) | a drain never ended, and 17 versions stayed out of `lost+found` |
 | [each-buckets-change-rereads-every-bucket](each-buckets-change-rereads-every-bucket.md) | a change of one bucket cost every box time for all of them |
 | [emptying-the-trash-inflates-its-share](emptying-the-trash-inflates-its-share.md) | a box believed in more room than its file system has |
@@ -124,10 +126,12 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [first-riders-of-a-late-site-get-old-versions](first-riders-of-a-late-site-get-old-versions.md) | a late box took its first read for the heal |
 | [floor-keeps-every-copys-hashes](floor-keeps-every-copys-hashes.md) | a box kept the chunk hashes of its whole floor in memory |
 | [full-disk-loses-the-names-in-the-trash](full-disk-loses-the-names-in-the-trash.md) | what a rule erased on a full disk had no name |
+| [full-places-refuse-an-old-version-that-is-on-the-box](full-places-refuse-an-old-version-that-is-on-the-box.md) | a crowd at the start of a cut cost others their old versions |
 | [full-trusted-box-never-frees-what-is-erased](full-trusted-box-never-frees-what-is-erased.md) | a full box moved a publisher's erasures to its trash, and stayed full |
 | [full-uplink-refuses-what-a-site-mate-has](full-uplink-refuses-what-a-site-mate-has.md) | reads that waited for a thin uplink kept every place |
 | [full-voters-reserve-runs-out](full-voters-reserve-runs-out.md) | voters whose file systems stay full stop taking erasures |
 | [get-gives-a-signed-link-to-a-redirects-host](get-gives-a-signed-link-to-a-redirects-host.md) | the Go client passed a signed link on in Referer |
+| [given-up-put-undoes-the-same-clients-deploy](given-up-put-undoes-the-same-clients-deploy.md) | a held put lands after the same user's deploy |
 | [guides-tunnel-takes-a-playlist-backwards](guides-tunnel-takes-a-playlist-backwards.md) | the live guide's tunnel published old playlists over new ones |
 | [host-name-lists-another-buckets-uploads](host-name-lists-another-buckets-uploads.md) | a site's host name listed another bucket's uploads |
 | [http3-uploads-in-line-stop-each-other](http3-uploads-in-line-stop-each-other.md) | one connection's uploads all stopped |
@@ -137,10 +141,12 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [large-erasure-empties-the-trash](large-erasure-empties-the-trash.md) | the trash kept the useless tail of a large version |
 | [late-box-holds-a-closed-buckets-read-twice](late-box-holds-a-closed-buckets-read-twice.md) | a read was held for 18 s |
 | [late-box-holds-a-read-of-a-moved-origin](late-box-holds-a-read-of-a-moved-origin.md) | a late box held a read for 98 s |
+| [late-box-serves-a-closed-bucket-after-its-hold](late-box-serves-a-closed-bucket-after-its-hold.md) | a box that knew that it was behind served what it had |
 | [late-box-shows-an-observer-private-keys-in-logs](late-box-shows-an-observer-private-keys-in-logs.md) | a late box passed on another's log with a private key in it |
 | [late-links-stop-every-publish](late-links-stop-every-publish.md) | with round trips of 3 s, no publish was acknowledged |
 | [late-site-forgets-that-it-is-behind](late-site-forgets-that-it-is-behind.md) | a late site served old versions 40 s after a heal |
 | [late-site-serves-a-closed-bucket](late-site-serves-a-closed-bucket.md) | a late site served a bucket that had been made private |
+| [leaders-loss-sets-off-a-burst-of-challenges](leaders-loss-sets-off-a-burst-of-challenges.md) | boxes asked again and again for a beat that nobody could give |
 | [leaders-readers-stall-every-publish](leaders-readers-stall-every-publish.md) | a leader with more reads than CPU slowed every publish, and kept the lead |
 | [long-history-makes-each-read-in-a-cut-dear](long-history-makes-each-read-in-a-cut-dear.md) | in a cut, each read of a feed walked all of its versions |
 | [lost-and-found-parts-overlap](lost-and-found-parts-overlap.md) | parts joined as the guide says made a longer file |
@@ -150,15 +156,18 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [new-token-is-called-foreign-by-a-private-read](new-token-is-called-foreign-by-a-private-read.md) | a good token got 401 |
 | [one-hung-sync-holds-healthy-boxes-uploads-for-30-s](one-hung-sync-holds-healthy-boxes-uploads-for-30-s.md) | one box's hung disk held uploads at another |
 | [one-mistyped-disk-empties-every-trash](one-mistyped-disk-empties-every-trash.md) | a box that stated too large a disk emptied every trash |
+| [one-shortage-evicts-twice](one-shortage-evicts-twice.md) | demand copies made way twice for the same floor copy |
 | [one-wrong-clock-stops-an-https-origin-everywhere](one-wrong-clock-stops-an-https-origin-everywhere.md) | outside certificates were tested by the box's own clock |
 | [open-upload-lets-the-trash-block-repair](open-upload-lets-the-trash-block-repair.md) | erased files outranked a saved version's third copy |
 | [origins-reader-is-refused-after-five-minutes](origins-reader-is-refused-after-five-minutes.md) | a large file's first reader was given up before its fetch |
+| [orphans-reader-forgets-another-file](orphans-reader-forgets-another-file.md) | a floor file that was there left the box's index |
 | [outage-repair-does-not-grow-with-the-network](outage-repair-does-not-grow-with-the-network.md) | 25 copysets a second, however many boxes |
 | [overlapping-downloads-put-the-older-version-back](overlapping-downloads-put-the-older-version-back.md) | of two downloads to one path, the older was left |
 | [power-cut-after-a-drain-loses-a-note](power-cut-after-a-drain-loses-a-note.md) | a trash file that was handed on lost its name |
 | [power-cut-wipes-the-trashs-notes](power-cut-wipes-the-trashs-notes.md) | files that had just reached the trash lost their names |
 | [presigned-write-is-taken-at-the-riders-name](presigned-write-is-taken-at-the-riders-name.md) | a name that any box can pose as took a write |
 | [prometheus-sends-its-token-in-the-clear-behind-a-proxy](prometheus-sends-its-token-in-the-clear-behind-a-proxy.md) | boxes that were found by HTTPS were scraped by HTTP |
+| [publish-goes-unreserved-to-a-box-thought-full](publish-goes-unreserved-to-a-box-thought-full.md) | a version was recorded that no trusted box could keep |
 | [recover-cannot-look-past-a-bad-sector](recover-cannot-look-past-a-bad-sector.md) | only `--force` worked |
 | [rejoined-disk-leaves-its-kept-copies-behind](rejoined-disk-leaves-its-kept-copies-behind.md) | "it can be switched off", with 16 last copies on it |
 | [replacing-the-admin-token-in-an-upgrade-ends-both](replacing-the-admin-token-in-an-upgrade-ends-both.md) | a rotation in mid-upgrade left no admin token |
@@ -170,6 +179,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [restored-container-serves-a-deleted-file](restored-container-serves-a-deleted-file.md) | copied volumes passed for moved ones in a new container |
 | [resumed-s3-download-joins-two-versions-as-a-cut-ends](resumed-s3-download-joins-two-versions-as-a-cut-ends.md) | `wget -c` joined two versions at a heal |
 | [retry-gets-404-once-its-modules-path-is-writable](retry-gets-404-once-its-modules-path-is-writable.md) | the retry of a saved order got 404 |
+| [retry-is-overtaken-by-its-first-try](retry-is-overtaken-by-its-first-try.md) | a put that was sent again after its leader was killed got 503 |
 | [retry-is-refused-once-a-rollback-takes-its-rule](retry-is-refused-once-a-rollback-takes-its-rule.md) | the retry of a saved order got 405 |
 | [revoke-drops-kept-copies-that-a-restore-gave-up](revoke-drops-kept-copies-that-a-restore-gave-up.md) | `revoke` took 18 of 50 versions, with no `--force` |
 | [revoke-misses-files-adopted-while-it-checks](revoke-misses-files-adopted-while-it-checks.md) | a file was in neither of two counts |
@@ -196,12 +206,12 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [slow-voter-honours-expired-tokens](slow-voter-honours-expired-tokens.md) | with one voter dead, one slow clock set the date |
 | [stalled-disk-crashes-a-busy-box](stalled-disk-crashes-a-busy-box.md) | a box died when its disk stalled for a few seconds |
 | [starved-box-calls-a-sound-disk-sick](starved-box-calls-a-sound-disk-sick.md) | boxes that were short of CPU blamed their disks |
-| [starved-box-neither-answers-nor-refuses](starved-box-neither-answers-nor-refuses.md) | with a third of its CPU, a site left reads unanswered for 10 s |
 | [starved-holders-give-an-old-version](starved-holders-give-an-old-version.md) | with no cut, a box served an old version because its holders were short of CPU |
 | [starved-site-tips-over](starved-site-tips-over.md) | a site with 45% of its CPU served a fifth of its reads |
 | [status-calls-an-expired-certificate-well](status-calls-an-expired-certificate-well.md) | "Nothing is wrong", while every handshake failed |
 | [stopped-voting-is-no-error](stopped-voting-is-no-error.md) | a voter whose seat had been given away logged an error |
 | [surviving-boxes-never-follow-a-restore](surviving-boxes-never-follow-a-restore.md) | boxes that outlived a restore stayed in the old epoch |
+| [tests-share-the-users-notes](tests-share-the-users-notes.md) | one package's tests failed for what another's had left in the home folder |
 | [thin-link-never-catches-up-from-a-box-that-was-late](thin-link-never-catches-up-from-a-box-that-was-late.md) | a pull was given up while its bytes were arriving |
 | [token-from-before-the-upgrade-outlives-its-maker](token-from-before-the-upgrade-outlives-its-maker.md) | tokens that 0.4.0 made named no maker |
 | [token-outlives-its-revoked-maker](token-outlives-its-revoked-maker.md) | a leaked token's own tokens lived on |
@@ -209,6 +219,7 @@ These are not mended. [An independent check](../refuting-the-limits.md) found no
 | [trash-mixes-two-large-versions](trash-mixes-two-large-versions.md) | nothing said which parts made which version |
 | [trash-takes-every-inode-and-stops-publishing](trash-takes-every-inode-and-stops-publishing.md) | a feed under a rule stopped all publishing, with no fault |
 | [trash-that-is-deleted-by-hand-comes-back](trash-that-is-deleted-by-hand-comes-back.md) | files that an operator deleted were called corrupt, and copied back |
+| [two-stewards-record-one-silence](two-stewards-record-one-silence.md) | a test forbade a harmless entry that deputies can make |
 | [undo-has-a-rule-erase-a-kept-version](undo-has-a-rule-erase-a-kept-version.md) | a rule erased a version that it should have kept |
 | [undone-deletion-freezes-an-origins-file](undone-deletion-freezes-an-origins-file.md) | an undo served an origin's file for good |
 | [upgrade-finish-succeeds-at-an-old-box](upgrade-finish-succeeds-at-an-old-box.md) | an old box had nothing to finish, and said that it had |
