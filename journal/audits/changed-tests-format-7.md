@@ -50,6 +50,7 @@ Each was read by somebody who did not write it, unless its row says otherwise.
 | --- | --- |
 | `f451d868` narrows the trash model's excuse. | Fair, and stricter than before. A part that is new to the trash of the box that was off may go alone, and may push others out only if its whole version has no room. Every other test of that step is made. It is still wider than the bug in one way: it covers floor copies, which the bug spares. |
 | `95803dff` lets a repair take the trash's room in that model. | Fair, since the product [does so on purpose](../bugs/open-upload-lets-the-trash-block-repair.md). It holds only at another box than the one that is off, and only if the disk was then too full for that one's largest file. It does not check that a repair took place. |
+| The judges no longer allow the 412 after a stale start. The fault check files it under [its bug](../bugs/stale-start-refuses-a-client-that-looks-the-same.md), and `lab/promises` blames it. | Stricter. It has had no second reader. |
 | `ad0b7276` has the harness's reboot end a box's notes in memory. | Fair. A real reboot empties `/dev/shm`, and the harness had shown a new boot beside old notes, which no machine does. No limit, timing or assertion changed. A box that is started again after such a reboot loses its notes again, which asks more of it. |
 | `681a6da2` allows the test of rolling kills [one 503](../bugs/retry-is-overtaken-by-its-first-try.md). | Fair, as checked by a second reader. The docs promise that answer. It is allowed once, only after a try that a kill cut short, and only if the name then has that try's bytes. |
 | A dead box's repair may take [a third entry](../bugs/two-stewards-record-one-silence.md), if two stewards record its silence within 100 ms. | Fair, as checked by a second reader. The entry changes nothing, and is allowed once. |

@@ -8,6 +8,6 @@
 
 **Fix.** Behind a proxy, it also goes by `X-Forwarded-For`. A client there that changes its address in mid-download is no longer known, like one that comes directly.
 
-**Open** behind NAT. The other client sends the very bytes that the first would to resume, so any rule that serves one joins two versions for the other. [The options](../s3-ranges-in-a-cut.md). The lab's clients share an address, so the judges still allow this 412.
+**Open** behind NAT. The other client sends the very bytes that the first would to resume, so any rule that serves one joins two versions for the other. [The options](../s3-ranges-in-a-cut.md). The lab's clients share an address, so the fault check files this 412 under this bug's name, and `lab/promises` blames it.
 
 **Test.** `TestAStaleStartBehindAProxyRefusesNoOtherClientAndNoOtherEndsIt` in `internal/frontend/s3`. `TestKnownIssueAStaleStartRefusesNoOtherClientThatLooksTheSame` is expected to fail.

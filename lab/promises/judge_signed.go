@@ -39,7 +39,7 @@ func isLaterAndUnpinned(op *Op) bool {
 }
 
 // mightJoin is whether an unpinned later range by S3 was refused since the version owed might not go with the rest of its download:
-// a fault hides a newer one, or its box has given the start of an earlier one, marked stale, and no fresh start since.
+// a fault hides a newer one.
 func (j *judge) mightJoin(op *Op, d debt, during span) bool {
 	if !op.S3 || !isLaterAndUnpinned(op) || d.version == nil {
 		return false
@@ -47,15 +47,7 @@ func (j *judge) mightJoin(op *Op, d debt, during span) bool {
 	isReplaced := func(number uint64) bool {
 		return slices.ContainsFunc(j.versions[op.Name], func(v *version) bool { return v.number > number && v.began() < op.T1 })
 	}
-	isStart := func(s *Op) bool {
-		isRead := s.Kind == "get" || s.Kind == "head"
-		return isRead && s.S3 && s.Box == op.Box && s.Name == op.Name && s.Began == 0 && s.Exact == 0 && !isLaterAndUnpinned(s) && s.T0 < op.T1
-	}
-	isStaleStart := func(s *Op) bool {
-		beginsAgain := func(f *Op) bool { return isStart(f) && f.Status/100 == 2 && !f.Stale && f.T0 > s.T1 && f.T1 < op.T0 }
-		return isStart(s) && s.Stale && isReplaced(s.Version) && !slices.ContainsFunc(j.Ops, beginsAgain)
-	}
-	return op.Status == 503 && !j.calm(during) && isReplaced(d.number) || op.Status == 412 && slices.ContainsFunc(j.Ops, isStaleStart)
+	return op.Status == 503 && !j.calm(during) && isReplaced(d.number)
 }
 
 // judgeRange requires 412 where it is surely due, and allows it only where it may be.

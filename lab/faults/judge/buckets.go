@@ -142,7 +142,10 @@ func (j *judge) origin(v *Visit) {
 	justBroke := v.Status == http.StatusBadGateway && slices.ContainsFunc(j.Fetches, func(f Fetch) bool {
 		return f.Broken && j.Writes[f.Write-1].Name == v.Name && (Span{v.From - VisibleIn, v.To}).has(f.At)
 	})
-	if exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && !justBroke && !j.followsStaleStart(&v.Read) {
+	isOwed := exists && j.calm(Span{v.From - 2*VisibleIn, v.To}) && !justBroke
+	if isOwed && j.followsStaleStart(&v.Read) {
+		j.expect(StaleStartRefusesAnother, Violation{Promise: Origin, At: v.From, What: fmt.Sprintf("%v failed with nothing broken", v)})
+	} else if isOwed {
 		j.require(Origin, v.served() && !v.Broken, v.From, "%v failed with nothing broken", v)
 	}
 	for _, w := range writes {

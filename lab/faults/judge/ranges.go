@@ -14,7 +14,7 @@ func (r *Read) isBareLaterRange() bool {
 // mightJoin reports whether a bare later range was refused because the version due might not have gone with the rest of its download.
 func (j *judge) mightJoin(r *Read, due *Write, during Span) bool {
 	hidesNewer := r.Status == http.StatusServiceUnavailable && !j.calm(during) && j.mayBeReplacedBy(r, due.Version)
-	return r.isBareLaterRange() && hidesNewer || j.followsStaleStart(r)
+	return r.isBareLaterRange() && hidesNewer
 }
 
 // followsStaleStart reports whether a bare later range got 412 at a box that had given the start of an earlier

@@ -67,7 +67,7 @@ func TestOnlyABareLaterRangeByS3MayBeRefusedAndOnlyWhereItMightJoinTwoVersions(t
 		"the first range":                     {Visible, answered(Read{S3: true, Range: "bytes=0-4", Status: 503}, cutOffS2)},
 		"at the HTTP port":                    {Visible, answered(Read{Range: later, Status: 503}, cutOffS2)},
 		"with no fault":                       {Visible, answered(Read{S3: true, Range: later, Status: 503})},
-		"412 after a stale start":             {"", answered(Read{S3: true, Range: later, Status: 412}, staleStart)},
+		"412 after a stale start":             {expected(StaleStartRefusesAnother), answered(Read{S3: true, Range: later, Status: 412}, staleStart)},
 		"412 after a fresh one too":           {Visible, answered(Read{S3: true, Range: later, Status: 412}, staleStart, freshStart)},
 		"412 after none":                      {Visible, answered(Read{S3: true, Range: later, Status: 412}, cutOffS2)},
 	})
